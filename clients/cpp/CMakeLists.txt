@@ -26,8 +26,8 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/state/groups/pattern.cpp
   ${root}/src/state/groups/reader_find.cpp
   ${root}/src/state/groups/region.cpp
-  ${root}/src/state/table/bus_guard.cpp
   ${root}/src/state/table/entry_check.cpp
+  ${root}/src/state/table/handout.cpp
   ${root}/src/state/table/import_marker.cpp
   ${root}/src/state/table/line_sums.cpp
   ${root}/src/state/table/lister.cpp

@@ -1,5 +1,4 @@
 """A lab as the failure scenarios see it: cheap questions to many nodes, and both ways to read."""
-import mmap
 import os
 import re
 import socket
@@ -90,6 +89,37 @@ class LocalReader(Client):
         assert self._process.wait() == 0
 
 
+class TableMemory:
+    """A running node's table, by byte or by slice. Only the node's own mapping can be written, as by a debugger."""
+
+    def __init__(self, pid):
+        with open(f"/proc/{pid}/maps") as maps:
+            pieces = re.findall(r"(?m)^(\w+)-(\w+) rw-s .*tidecast-table", maps.read())
+        self._addresses = range(int(pieces[0][0], 16), int(pieces[-1][1], 16))
+        self._file = os.open(f"/proc/{pid}/mem", os.O_RDWR)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        os.close(self._file)
+
+    def __getitem__(self, where):
+        if isinstance(at := self._addresses[where], int):
+            return os.pread(self._file, 1, at)[0]
+        return os.pread(self._file, len(at), at.start)
+
+    def __setitem__(self, where, data):
+        at = self._addresses[where]
+        os.pwrite(self._file, *((bytes([data]), at) if isinstance(at, int) else (data, at.start)))
+
+    def find(self, text):
+        for start in range(0, len(self._addresses), step := 1 << 20):
+            if (found := self[start:start + step + len(text)].find(text)) >= 0:
+                return start + found
+        return -1
+
+
 class Cluster:
     """Keeps the ports and paths of a lab's nodes, which outlast restarts, to spare asking the lab."""
 
@@ -125,7 +155,7 @@ class Cluster:
 
     def damage(self, node, text):
         """Flips a bit of that text in the node's table."""
-        with open(self.writable_table(node), "r+b") as file, mmap.mmap(file.fileno(), 0) as table:
+        with TableMemory(self.lab.node(node)["pid"]) as table:
             offset = table.find(text)
             assert offset >= 0
             table[offset] ^= 1

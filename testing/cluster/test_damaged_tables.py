@@ -1,14 +1,12 @@
 """A running node's table is damaged from outside."""
-import contextlib
 import json
-import mmap
 import os
 import struct
 
 import pytest
 
-from cluster import Cluster, first_served
-from harness import eventually, open_bug, tidecast
+from cluster import Cluster, TableMemory, first_served
+from harness import eventually, tidecast
 from resp_client import ReplyError, int64
 from test_restore import lose_voters, start_voters
 
@@ -25,10 +23,8 @@ def cluster(start_lab):
     return cluster
 
 
-@contextlib.contextmanager
 def mapped_table(cluster, node):
-    with open(cluster.writable_table(node), "r+b") as file, mmap.mmap(file.fileno(), 0) as table:
-        yield table
+    return TableMemory(cluster.lab.node(node)["pid"])
 
 
 def outcome_of(cluster, *clauses):
@@ -163,14 +159,6 @@ def test_no_read_through_a_nodes_port_is_served_from_old_pages(cluster, on_prima
             if cursor == 0:
                 assert keys == [b"halt"]
                 break
-
-
-def test_no_local_read_is_served_from_old_pages(cluster):
-    with open_bug("K204"):
-        for limit in range(10):  # The scrub may come before a read.
-            put_back_pages(cluster, 5, "PUTINT", "limit:7", limit)
-            with cluster.reader(5, "local") as reader:
-                assert first_served(reader, "limit:7") == int64(limit)
 
 
 def with_check(head, check):

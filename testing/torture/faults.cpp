@@ -7,6 +7,7 @@
 #include "base/mapping.hpp"
 #include "base/types.hpp"
 #include "fault/flipped_bit.hpp"
+#include "table/layout.hpp"
 #include "torture/recorder.hpp"
 
 namespace tidecast::torture {
@@ -32,14 +33,32 @@ bool has_line_starting(const fs::path& file, std::string_view start) {
 
 // One in every copy of `value`, since one that has moved leaves its bytes behind, and one anywhere. Returns
 // where that is.
-std::uint64_t flip_bits(const fs::path& table, std::string_view value, Random& random) {
-  fs::permissions(table, fs::perms::owner_write, fs::perm_options::add);
-  const Fd file(::open(table.c_str(), O_RDWR | O_CLOEXEC));
-  const Mapping memory(fs::file_size(table), PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
-  const std::string_view text = to_text({memory.data(), memory.size()});
-  for (auto at = text.find(value); at != std::string_view::npos; at = text.find(value, at))
-    memory.data()[at] ^= std::byte{1};
-  return fault::flip_any_bit({memory.data(), memory.size()}, random);
+std::uint64_t flip_bits(const LabNode& node, std::string_view value, Random& random) {
+  // Only the node's own mapping can be written, as by a debugger.
+  const fs::path process = fmt::format("/proc/{}", node.pid.value());
+  std::ifstream maps(process / "maps");
+  std::string line;
+  while (line.find("tidecast-table") == std::string::npos || line.find(" rw-s ") == std::string::npos) {
+    if (!std::getline(maps, line)) fail("cannot find the table in {}", process.string());
+  }
+  const off_t start = std::stoll(line, nullptr, 16);
+  const Fd memory(::open((process / "mem").c_str(), O_RDWR | O_CLOEXEC));
+  table::Identity identity;
+  if (!memory || ::pread(memory.get(), &identity, sizeof identity, start) < 0) fail_errno("cannot read the memory of {}", process.string());
+  Buffer copy(identity.size);
+  for (std::size_t at = 0; at < copy.size(); at += kHugePageBytes) {
+    if (::pread(memory.get(), &copy[at], kHugePageBytes, start + at) < 0) fail_errno("cannot read the table of {}", process.string());
+  }
+  const auto put_back = [&](std::uint64_t byte) {
+    if (::pwrite(memory.get(), &copy[byte], 1, start + byte) != 1) fail_errno("cannot damage the table of {}", process.string());
+    return byte;
+  };
+  const std::string_view text = to_text(copy);
+  for (auto at = text.find(value); at != std::string_view::npos; at = text.find(value, at)) {
+    copy[at] ^= std::byte{1};
+    put_back(at);
+  }
+  return put_back(fault::flip_any_bit(copy, random));
 }
 
 }  // namespace

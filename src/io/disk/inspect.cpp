@@ -1,5 +1,6 @@
 #include "disk/inspect.hpp"
 
+#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include "base/cluster_id.hpp"
@@ -124,13 +125,17 @@ void inspect_gap_backups(const fs::path& archive, const Report& report) {
 
 void inspect_table(const fs::path& path, const Report& report) {
   const auto mapped = table::MappedTable::open(path);
-  const table::Header& header = mapped->view().header();
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto kept = std::make_unique<table::Header>();
+  const bool is_kept = mapped->has_let_go() && ::pread(file.get(), kept.get(), sizeof *kept, 0) == sizeof *kept;
+  if (is_kept && fs::file_size(path) != mapped->view().size()) throw wal::Damage(path, "it is truncated");
+  const table::Header& header = is_kept ? *kept : mapped->view().header();
   const bool is_fresh =
       mapped->shares_our_clock() && Clock::now().time_since_epoch().count() < header.deadline_ns;
   report("size", fmt::format("{} bytes", mapped->view().size()));
   const std::uint64_t applied = header.applied;
   if (!table::Mark::is_intact(applied)) throw wal::Damage(path, "its header is damaged");
-  report("state at", fmt::format("write {}", applied));
+  if (is_kept || !mapped->has_let_go()) report("state at", fmt::format("write {}", applied));
   report("serving", is_fresh ? "yes" : fmt::format("no: {}", table::name(header.condition)));
   report("entries", "not checked here: a running node checks them all the time");
   if (header.condition == table::Condition::damaged) throw wal::Damage(path, "its node found it so");

@@ -25,7 +25,8 @@ TEST(SnapshotFile, IsNotCalledDamagedWhenTheTableFindsNoRoom) {
   }
 
   table::Table cramped(scratch / "table", whole.capacity());
-  fs::resize_file(scratch / "table", kCapacity);  // Pages past the end fail as they do on a full tmpfs.
+  // These pages fail as they do when memory is short.
+  ::mprotect(cramped.memory().data() + kCapacity, cramped.view().size() - kCapacity, PROT_READ);
   EXPECT_THAT([&] { SnapshotFile(scratch / "backup").load(cramped, nullptr); },
               testing::ThrowsMessage<std::exception>(AllOf(HasSubstr("no room"), Not(HasSubstr("damaged")))));
   table::Table small(1 << 20);

@@ -18,6 +18,7 @@
 #include "partner/access.hpp"
 #include "replication/capacity.hpp"
 #include "replication/membership.hpp"
+#include "table/files.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::node {

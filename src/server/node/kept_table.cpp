@@ -92,8 +92,8 @@ std::optional<KeptTable> read_note(const config::Config& config) {
 }
 
 TableKeeper::TableKeeper(const config::Config& config, table::Table& table,
-                         const std::optional<KeptTable>& kept)
-    : config_(config), table_(table) {
+                         const std::optional<KeptTable>& kept, std::function<void()> on_progress)
+    : config_(config), table_(table), on_progress_(std::move(on_progress)) {
   const std::string path = path_of_note(config);
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail_errno("cannot remove {}", path);
   if (kept && table.was_kept()) set_place(kept->place);
@@ -107,9 +107,9 @@ void TableKeeper::set_place(const std::optional<log::Kept>& place) {
 TableKeeper::~TableKeeper() {
   try {
     if (!kept_ || applied_ != table_.applied() || kept_->bookkeeping != table_.bookkeeping()) return;
-    if (!table_.memory().has_its_file()) return;
+    if (!table_.memory().has_its_files()) return;
+    table_.memory().keep(on_progress_);
     leave_note(config_, *kept_);
-    table_.memory().keep();
   } catch (const std::exception& error) {
     spdlog::warn("the table is not kept for the next start: {}", error.what());
   }

@@ -1,4 +1,4 @@
-// A node that stops cleanly leaves its table in place, and beside it a note of what the table holds. The next
+// A node that stops cleanly moves its table into its file, and beside it a note of what the table holds. The next
 // start takes the table back only if nothing has touched it, or a voter's folder, since the note was written.
 #pragma once
 
@@ -24,7 +24,8 @@ std::optional<KeptTable> read_note(const config::Config& config);
 class TableKeeper {
  public:
   // Removes the note, so that no start after a crash finds it. A table that was taken back is at `kept`.
-  TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept);
+  // It calls `on_progress` while it leaves one.
+  TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept, std::function<void()> on_progress);
   TableKeeper(const TableKeeper&) = delete;
   ~TableKeeper();
 
@@ -34,6 +35,7 @@ class TableKeeper {
  private:
   const config::Config& config_;
   table::Table& table_;
+  std::function<void()> on_progress_;
   std::optional<KeptTable> kept_;
   Sequence applied_;
 };

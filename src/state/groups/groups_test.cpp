@@ -227,7 +227,7 @@ TEST_F(GroupsInFile, AReaderFollowsThemToANewFileAndANewNode) {
   reader.set_patience(10s);
   const GroupPage first = reader.find(kByInstrument, {"1"});
   std::filesystem::remove(file);
-  while (!book->table.memory().move_to_new_file()) continue;
+  book->table.memory().remake_files();
   table::serve(book->table);
   EXPECT_EQ(reader.find(kByInstrument, {"1"}, first.cursor).keys.size(), 500);
 

@@ -23,7 +23,6 @@ struct Reader::State::Finding {
 
 GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cursor, SequenceNumber after) {
   State::Waiting waiting{Clock::now()};
-  table::BusGuard::admit_thread();
   if (!state_->finding) state_->finding = std::make_shared<State::Finding>(*state_);
   State::Finding& finding = *state_->finding;
   const auto from = groups::PageEnd::of(finding.cursor.assign(cursor));

@@ -1,17 +1,15 @@
-// A table's file loses its memory under its writer and its readers.
+// A table's file and its memory, as other programs can reach them.
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
 
-#include "base/test_open_bug.hpp"
+#include "table/files.hpp"
 #include "table/test_table.hpp"
-#include "table/viewer.hpp"
 #include "tidecast/reader.hpp"
 
 namespace tidecast::table {
@@ -28,134 +26,86 @@ void fill(Table& table, std::string_view value) {
   serve(table);
 }
 
-TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
+// Returns the exit status of a child that runs `work`.
+int in_child(const std::function<int()>& work) {
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(work());
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+bool comes_to_map_no_table() {
+  for (const Instant end = Clock::now() + 20s; Clock::now() < end; std::this_thread::sleep_for(1ms)) {
+    std::ifstream maps("/proc/self/maps");
+    if (std::string(std::istreambuf_iterator(maps), {}).find("tidecast-table") == std::string::npos) return true;
+  }
+  return false;
+}
+
+TEST_F(TableFileTest, NoDescriptorCanChangeOrCutIt) {
   Table table(file, kCapacity);
+  bool is_late = false;
+  const Handout handout = Handout::ask(file, 20s, is_late).value();
+  ASSERT_GT(handout.pieces.size(), 1U);
+  for (const Fd& piece : handout.pieces) {
+    const Fd other(::open(path_of(piece).c_str(), O_RDWR));
+    ASSERT_TRUE(other);
+    EXPECT_EQ(::pwrite(other.get(), "x", 1, 0), -1);
+    EXPECT_EQ(::ftruncate(other.get(), 0), -1);
+    EXPECT_EQ(::fallocate(other.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPageBytes), -1);
+    EXPECT_THROW(Mapping(kPageBytes, PROT_WRITE, MAP_SHARED, other.get()), Error);
+    const Mapping readable(kPageBytes, PROT_READ, MAP_SHARED, other.get());
+    EXPECT_EQ(::mprotect(readable.data(), kPageBytes, PROT_WRITE), -1);
+    EXPECT_EQ(::madvise(readable.data(), kPageBytes, MADV_REMOVE), -1);
+  }
+}
+
+TEST_F(TableFileTest, ATruncationHarmsNoReaderEvenIfItBlocksSignals) {
+  Table table(file, kCapacity);
+  fill(table, "value");
   Reader reader = Reader::open(file);
-  for (const std::uint64_t size : {0UL, 100UL, kIndexOffset, table.view().first_entry()}) {
-    fill(table, std::to_string(size));
-    reader.set_patience(10s);
-    ASSERT_THAT(reader.read({"key"}).values, ElementsAre(std::to_string(size)));
-    reader.set_patience({});
-    std::filesystem::resize_file(writable(file), size);
-    EXPECT_EQ(reader.read({"key"}).refusal, Refusal::stale) << size;
-    EXPECT_FALSE(table.verify()) << size;
-    table.memory().mend_truncation();
-    serve(table);
-    EXPECT_EQ(Reader::open(file).read({"key"}).refusal, Refusal::stale) << size;
-  }
-}
-
-TEST_F(TableFileTest, AReadThatWaitsThroughATruncationKeepsNoCopy) {
-  Table table(file, kCapacity);
-  const auto truncate = [&] {
+  std::thread([&] {
+    ASSERT_TRUE(reader.read({}));
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
     std::filesystem::resize_file(writable(file), 0);
-    table.memory().mend_truncation();
-    table.clear();
-  };
-  truncate();
-  ASSERT_TRUE(table.put(user("before"), {}, {1}));
-  ASSERT_TRUE(table.put(user("key"), to_bytes("old"), {1}));
-  table.publish({1});
-  serve(table);
-  Viewer viewer(table.view());
-  const std::string_view key = "key";
-  ASSERT_TRUE(viewer.read(Clock::now(), 0, {&key, 1}));
-  ASSERT_EQ(viewer.read(Clock::now(), 2, {&key, 1}).refusal, Refusal::behind);
-  const std::uint64_t secrets = table.view().secrets();
-
-  truncate();
-  ASSERT_TRUE(table.put(user("key"), to_bytes("new"), {2}));
-  table.publish({2});
-  serve(table);
-  EXPECT_THAT(viewer.retry(Clock::now()).values, ElementsAre("new"));
-  EXPECT_NE(table.view().secrets(), secrets);
+    EXPECT_THAT(reader.read({"key"}).values, ElementsAre("value"));
+  }).join();
+  ASSERT_FALSE(table.memory().has_its_files());
+  table.memory().remake_files();
+  EXPECT_THAT(Reader::open(file).read({"key"}).sequence, reader.read({}).sequence);
 }
 
-class OtherWriter : public TableFileTest {
- protected:
-  // Changes the key, and then undoes that in all of the file but its header.
-  void put_back_pages() {
-    const Buffer old(table.view().at(kIndexOffset), table.view().at(table.storage().heap.end()));
-    ASSERT_TRUE(table.put(user("key"), to_bytes("new"), {2}));
-    table.publish({2});
-    const Fd other(::open(writable(file).c_str(), O_WRONLY));
-    ASSERT_EQ(::pwrite(other.get(), old.data(), old.size(), kIndexOffset), std::ssize(old));
-  }
-  void move_to_new_file() {
-    std::filesystem::remove(file);
-    while (!table.memory().move_to_new_file()) continue;
-  }
-  bool serves_on_a_later_proof() {
-    std::this_thread::sleep_for(100us);
-    serve(table);
-    const bool is_served = static_cast<bool>(Reader::open(file).read({"key"}));
-    EXPECT_EQ(table.check_suspect(), is_served);
-    return is_served;
-  }
-
-  Table table{file, kCapacity};
-};
-
-TEST_F(OtherWriter, EndsLocalReadsUntilTheTableIsLoadedAgain) {
-  for (int round = 0; round < 2; ++round) {
-    fill(table, "old");
-    ASSERT_TRUE(serves_on_a_later_proof());
-    put_back_pages();
-    EXPECT_FALSE(serves_on_a_later_proof());
-    serve(table);
-    EXPECT_EQ(Reader::open(file).read({"key"}).reason, "damaged");
-  }
+TEST_F(TableFileTest, ItIsOpenedThroughALinkOrALongPath) {
+  const std::filesystem::path deep = folder / std::string(200, 'f') / std::string(200, 't');
+  create_directory(deep.parent_path());
+  Table table(deep, kCapacity);
+  fill(table, "value");
+  create_symlink(deep, file);
+  EXPECT_TRUE(Reader::open(file).read({"key"}));
 }
 
-TEST_F(OtherWriter, IsNotForgottenByALoadThatSkipsTheClearing) {
-  table.clear();
-  std::fstream(writable(file)).seekp(kIndexOffset).put('x');
-  table.clear_for_load();
-  EXPECT_FALSE(serves_on_a_later_proof());
-}
-
-TEST_F(OtherWriter, IsFoundBeforeAndAfterAMoveWhichIsNotTakenForOne) {
-  fill(table, "old");
-  move_to_new_file();
-  ASSERT_TRUE(serves_on_a_later_proof());
-  put_back_pages();
-  move_to_new_file();
-  EXPECT_FALSE(serves_on_a_later_proof());
-}
-
-class BlockedSignals : public TableFileTest {
- protected:
-  // Of a process in which a new thread does `before`, blocks every signal, and reads a truncated table.
-  int exit_status(const std::function<void(Reader&)>& before) {
+TEST_F(TableFileTest, AReaderOfAPausedNodeRefusesAndThenFollowsIt) {
+  const pid_t node = ::fork();
+  if (node == 0) {
     Table table(file, kCapacity);
     fill(table, "value");
-    Reader reader = Reader::open(file);
-    pid_t child = 0;
-    std::thread([&] {
-      before(reader);
-      child = fork();
-      if (child != 0) return;
-      sigset_t all;
-      sigfillset(&all);
-      pthread_sigmask(SIG_BLOCK, &all, nullptr);
-      prctl(PR_SET_DUMPABLE, 0);
-      std::filesystem::resize_file(writable(file), 0);
-      _exit(reader.read({"key"}) ? 1 : 0);
-    }).join();
-    int status = 0;
-    EXPECT_EQ(waitpid(child, &status, 0), child);
-    table.memory().mend_truncation();
-    return status;
+    std::raise(SIGSTOP);
+    while (true) ::pause();
   }
-};
+  ::waitpid(node, nullptr, WUNTRACED);
+  Reader reader = Reader::open(file);
+  EXPECT_EQ(reader.read({"key"}).reason, "silent");
+  ::kill(node, SIGCONT);
+  reader.set_patience(20s);
+  EXPECT_THAT(reader.read({"key"}).values, ElementsAre("value"));
 
-TEST_F(BlockedSignals, ATruncationDoesNotEndTheReader) {
-  EXPECT_EQ(exit_status([](Reader&) {}), 0);
-}
-
-TEST_F(BlockedSignals, NorIfItBlocksThemAfterItsFirstRead) {
-  const int status = exit_status([](Reader& reader) { std::ignore = reader.read({}); });
-  expect_open_bug("K25", [&] { EXPECT_EQ(status, 0); });
+  // Neither process reads again, and both must give the dead node's memory back.
+  EXPECT_EQ(in_child([&] { return ::kill(node, SIGKILL) == 0 && comes_to_map_no_table() ? 0 : 1; }), 0);
+  EXPECT_TRUE(comes_to_map_no_table());
+  ::waitpid(node, nullptr, 0);
 }
 
 TEST_F(TableFileTest, EmptySlotsFromElsewhereInTheIndexHideNoKey) {
@@ -174,7 +124,6 @@ TEST_F(TableFileTest, EmptySlotsFromElsewhereInTheIndexHideNoKey) {
   }
 }
 
-// A truncation zeroes the rest of a huge page, which a mapping may go on reading with no fault.
 TEST_F(TableFileTest, ZerosInTheIndexAreNotTakenForMissingKeys) {
   Table table(file, kCapacity);
   Reader reader = Reader::open(file);
@@ -193,27 +142,6 @@ TEST_F(TableFileTest, ZerosInTheIndexAreNotTakenForMissingKeys) {
   }
 }
 
-TEST_F(TableFileTest, ReadsTakeNoMemoryFromATableThatWasGivenUp) {
-  std::optional<Table> table(std::in_place, file, kCapacity);
-  fill(*table, "value");
-  Reader reader = Reader::open(file);
-  reader.set_patience({});
-  table.reset();
-  const auto blocks = [&] {
-    struct stat status{};
-    ::stat(file.c_str(), &status);
-    return status.st_blocks;
-  };
-  const auto before = blocks();
-  for (int number = 0; number < 100; ++number) {
-    const std::string key = std::to_string(number);
-    const std::array<std::string_view, 1> keys{key};
-    reader.prefetch(keys);
-    EXPECT_EQ(reader.read(keys).reason, "stopped");
-  }
-  EXPECT_EQ(blocks(), before);
-}
-
 TEST_F(TableFileTest, AReaderLetsGoOfAKeptTableWhoseFileIsRemoved) {
   std::optional<Table> table(std::in_place, file, kCapacity);
   fill(*table, "old");
@@ -222,8 +150,7 @@ TEST_F(TableFileTest, AReaderLetsGoOfAKeptTableWhoseFileIsRemoved) {
   table.reset();
   std::filesystem::remove(file);
   EXPECT_EQ(reader.read({"key"}).reason, "stopped");
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) EXPECT_THAT(line, Not(testing::HasSubstr(file.string())));
+  EXPECT_TRUE(comes_to_map_no_table());
 
   fill(table.emplace(file, kCapacity), "new");
   reader.set_patience(10s);
@@ -246,15 +173,6 @@ TEST_F(TableFileTest, AnEarlierReleasesTableIsWithdrawnAndFreed) {
     EXPECT_EQ(header.deadline_ns.load(), 0);
     EXPECT_EQ(::lseek(old.get(), kIndexOffset, SEEK_DATA), -1) << "it holds memory beyond its header";
   }
-}
-
-// Returns the exit status of a child that runs `work`.
-int in_child(const std::function<int()>& work) {
-  const pid_t child = ::fork();
-  if (child == 0) ::_exit(work());
-  int status = 0;
-  ::waitpid(child, &status, 0);
-  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
 TEST_F(TableFileTest, ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt) {
@@ -317,13 +235,6 @@ TEST_F(TableFileTest, TheClockOfDeadlinesCountsASuspend) {
   });
   if (status == kNoNamespace) GTEST_SKIP() << "it needs a time namespace";
   EXPECT_EQ(status, 0);
-}
-
-TEST_F(TableFileTest, ABusErrorOfAnotherFileStillEndsTheProcess) {
-  const Table table(file, kCapacity);
-  const Fd empty(::open((folder / "other").c_str(), O_RDWR | O_CREAT, 0600));
-  const Mapping other(kPageBytes, PROT_READ, MAP_SHARED, empty.get());
-  EXPECT_DEATH(std::ignore = peek(other.data()), "");
 }
 
 }  // namespace

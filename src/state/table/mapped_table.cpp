@@ -1,31 +1,32 @@
 #include "table/mapped_table.hpp"
 
 #include <fcntl.h>
-#include <pthread.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 
+#include <csignal>
 #include <map>
 #include <mutex>
 #include <system_error>
 
-#include "base/fd.hpp"
 #include "table/clock_identity.hpp"
 
 namespace tidecast::table {
 namespace {
 
+// For the node's answer: when a table is opened, when a read finds that its node has started again, and in later reads.
+constexpr Duration kOpeningPatience = 1s, kFirstPatience = 100ms, kLaterPatience = 1ms;
+
 std::mutex mapping;
-// By their files. A mapping keeps its inode alive until it lets go, so the number cannot come to name
-// another. It is never destroyed, since other threads may read while the process exits.
+// By their files and their nodes' runs. It is never destroyed, since other threads may read while the process exits.
 auto& mapped() {
-  static auto& tables = *new std::map<std::pair<dev_t, ino_t>, std::weak_ptr<const MappedTable>>;
+  static auto& tables = *new std::map<std::pair<std::string, std::uint64_t>, std::weak_ptr<MappedTable>>;
   return tables;
 }
 
-void resume_in_child() {
-  for (const auto& [file, known] : mapped()) {
-    if (const auto table = known.lock()) table->compare_clocks();
+void resume_all_in_child() {
+  for (const auto& [name, known] : mapped()) {
+    if (const auto table = known.lock()) table->resume_in_child();
   }
   mapping.unlock();
 }
@@ -33,81 +34,128 @@ void resume_in_child() {
 // A fork waits for the mutex, or the child's readers could find it held by a thread that the child does not
 // have.
 [[maybe_unused]] const int kForkHandlers =
-    pthread_atfork([] { mapping.lock(); }, [] { mapping.unlock(); }, resume_in_child);
+    pthread_atfork([] { mapping.lock(); }, [] { mapping.unlock(); }, resume_all_in_child);
 
-Identity read_identity(int fd, std::uint64_t file_size, const std::string& file) {
-  Identity identity;
-  if (::pread(fd, &identity, sizeof identity, 0) != sizeof identity || identity.magic != Identity::kMagic)
-    throw std::runtime_error(file + " is not a Tidecast table");
+void check(const Identity& identity, const std::string& file) {
+  if (identity.magic != Identity::kMagic) throw std::runtime_error(file + " is not a Tidecast table");
   if (identity.version != Identity::kVersion)
     throw std::runtime_error(file + " is a table of format " + std::to_string(identity.version) +
                              ", and this reader knows only format " + std::to_string(Identity::kVersion));
-  if (identity.size != file_size || identity.slots != ~identity.slots_inverted ||
-      identity.slots < View::kStripeSlots || identity.slots > file_size / kSlotBytes ||
-      heap_offset(identity.slots) + kTailBytes > file_size)
+  if (identity.slots != ~identity.slots_inverted || identity.slots < View::kStripeSlots ||
+      identity.size > 2 * kBlock << Slot::kOffsetBits || identity.slots > identity.size / kSlotBytes ||
+      heap_offset(identity.slots) + kTailBytes > identity.size)
     throw std::runtime_error("the table " + file + " is truncated or damaged: restart its node");
-  return identity;
 }
 
-const std::byte* map(int fd, std::uint64_t size) {
-  void* start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, fd, 0);
-  if (start == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot map the table");
-  ::madvise(start, size, MADV_HUGEPAGE);
-  // A reader's core dump should not hold every account.
-  ::madvise(start, size, MADV_DONTDUMP);
-  return static_cast<const std::byte*>(start);
+// The start of a kept table passes for one.
+Label read_label(const std::filesystem::path& file) {
+  const Fd fd(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!fd) {
+    const int cause = errno;
+    throw std::system_error(cause, std::generic_category(), "cannot open the table " + file.string());
+  }
+  Label label;
+  if (::pread(fd.get(), &label, sizeof label, 0) != sizeof label) label.identity.magic = {};
+  check(label.identity, file);
+  return label;
+}
+
+std::shared_ptr<const MappedTable> attach(const std::filesystem::path& path, const Label& label, Duration patience, bool& is_late) {
+  const std::string file = canonical(path);  // The socket lies beside the file, and not beside a link to it.
+  const auto find = [&](std::uint64_t run) {
+    std::erase_if(mapped(), [](const auto& entry) { return entry.second.expired(); });
+    const std::shared_ptr<MappedTable> table = mapped()[{file, run}].lock();
+    return table && !table->has_let_go() ? table : nullptr;
+  };
+  std::unique_lock lock(mapping);
+  if (auto table = find(label.run)) return table;
+  lock.unlock();
+  std::optional<Handout> handout = Handout::ask(file, patience, is_late);
+  if (!handout) return nullptr;
+  check(handout->label.identity, file);
+  lock.lock();
+  if (auto table = find(handout->label.run)) return table;
+  auto table = std::make_shared<MappedTable>(std::move(*handout));
+  mapped()[{file, table->run()}] = table;
+  return table;
 }
 
 }  // namespace
 
 std::shared_ptr<const MappedTable> MappedTable::open(const std::filesystem::path& file) {
-  const Fd fd(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  struct stat status{};
-  if (!fd || ::fstat(fd.get(), &status) != 0) {
-    const int cause = errno;
-    throw std::system_error(cause, std::generic_category(), "cannot open the table " + file.string());
-  }
-  const Identity identity = read_identity(fd.get(), status.st_size, file);
-
-  const std::scoped_lock lock(mapping);
-  std::erase_if(mapped(), [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const MappedTable>& known = mapped()[{status.st_dev, status.st_ino}];
-  std::shared_ptr<const MappedTable> table = known.lock();
-  // The word that names the clock may have been damaged when it was last read.
-  if (!table || table->has_let_go_ || table->clock_ != identity.clock)
-    known = table = std::make_shared<const MappedTable>(fd.get(), identity);
-  return table;
+  const Label label = read_label(file);
+  bool is_late = false;
+  if (auto table = attach(file, label, kOpeningPatience, is_late)) return table;
+  return std::make_shared<const MappedTable>(label, is_late ? Condition::silent : Condition::stopped);
 }
 
-MappedTable::MappedTable(int fd, const Identity& identity)
-    : clock_(identity.clock),
-      shares_our_clock_(clock_ == clock_identity()),
-      view_(map(fd, identity.size), identity.slots, identity.size) {
-  guard_.emplace(Bytes(view_.at(0), view_.size()), [this](void*) { return let_go(Condition::damaged); });
+std::shared_ptr<const MappedTable> MappedTable::reopen(const std::filesystem::path& file, std::uint64_t& awaited) {
+  const Label label = read_label(file);
+  bool is_late = false;
+  return attach(file, label, std::exchange(awaited, label.run) == label.run ? kLaterPatience : kFirstPatience, is_late);
+}
+
+MappedTable::MappedTable(const Label& label)
+    : label_(label),
+      shares_our_clock_(label.identity.clock == clock_identity()),
+      addresses_(label.identity.size, PROT_READ),
+      view_(addresses_.data(), label.identity.slots, label.identity.size) {}
+
+MappedTable::MappedTable(const Label& label, Condition reason) : MappedTable(label) { let_go(reason); }
+
+MappedTable::MappedTable(Handout handout) : MappedTable(handout.label) {
+  life_ = std::move(handout.life);
+  addresses_.cover(handout.pieces);
+  // A reader's core dump should not hold every account.
+  ::madvise(addresses_.data(), addresses_.size(), MADV_DONTDUMP);
+  if (const int cause = watch_node())
+    throw std::system_error(cause, std::generic_category(), "cannot watch the table's node");
 }
 
 MappedTable::~MappedTable() {
-  guard_.reset();
-  ::munmap(const_cast<std::byte*>(view_.at(0)), view_.size());
+  if (!watcher_) return;
+  ::eventfd_write(stop_.get(), 1);
+  ::pthread_join(*watcher_, nullptr);
 }
 
-void MappedTable::compare_clocks() const noexcept {
+int MappedTable::watch_node() noexcept {
+  stop_ = Fd(::eventfd(0, EFD_CLOEXEC));
+  if (!stop_) return errno;
+  const auto watch = [](void* argument) -> void* {
+    auto& table = *static_cast<MappedTable*>(argument);
+    std::array<pollfd, 2> ends{{{.fd = table.life_.get()}, {.fd = table.stop_.get(), .events = POLLIN}}};
+    while (::poll(ends.data(), ends.size(), -1) < 0 && errno == EINTR) continue;
+    table.let_go(table.view_.header().condition);
+    return nullptr;
+  };
+  // It must take none of the program's signals.
+  sigset_t all, before;
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  pthread_t thread{};
+  const int cause = ::pthread_create(&thread, nullptr, watch, this);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (cause == 0) watcher_ = thread;
+  return cause;
+}
+
+void MappedTable::resume_in_child() noexcept {
+  watcher_.reset();
+  // The thread sanitizer allows no thread here. A child that has let go opens the table again when it reads.
+  if (!has_let_go_ && (kThreadSanitizer || watch_node() != 0)) let_go(view_.header().condition);
   try {
-    shares_our_clock_ = clock_ == clock_identity();
+    shares_our_clock_ = label_.identity.clock == clock_identity();
   } catch (const std::exception&) {
     return;  // A process that has given up /proc keeps what it knew.
   }
 }
 
 // Zeros have no deadline, and a generation that no live table has.
-bool MappedTable::let_go(Condition reason) const noexcept {
-  if (has_let_go_.exchange(true)) return true;
-  void* const start = const_cast<std::byte*>(view_.at(0));
-  if (::mmap(start, view_.size(), PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED)
-    return has_let_go_ = false;
-  if (::mprotect(start, kIndexOffset, PROT_READ | PROT_WRITE) == 0)
-    static_cast<Header*>(start)->condition = reason;
-  return true;
+void MappedTable::let_go(Condition reason) noexcept {
+  if (addresses_.uncover({addresses_.data(), addresses_.size()}) &&
+      ::mprotect(addresses_.data(), kIndexOffset, PROT_READ | PROT_WRITE) == 0)
+    reinterpret_cast<Header*>(addresses_.data())->condition = reason;
+  has_let_go_ = true;
 }
 
 }  // namespace tidecast::table

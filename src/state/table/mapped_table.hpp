@@ -1,41 +1,56 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <filesystem>
 #include <memory>
 #include <optional>
 
-#include "table/bus_guard.hpp"
+#include "table/handout.hpp"
 #include "table/view.hpp"
 
 namespace tidecast::table {
 
-// A table file, mapped for reading. Safe to share between threads.
+// A node's table, mapped for reading. Safe to share between threads.
+//
+// Sealed memory is freed only once nobody maps it, and the node's next run needs it. So a thread sleeps until the
+// node ends, and then lets go. The view then shows an empty table that refuses reads, and those under way fail.
 class MappedTable {
  public:
-  // Readers of one file share one mapping, and so its page tables. Throws std::runtime_error.
+  // Readers of one table share one mapping, and so its page tables. If its node does not answer, the result has let
+  // go already. Throws std::runtime_error.
   static std::shared_ptr<const MappedTable> open(const std::filesystem::path& file);
+  // The same for a read that has been refused, but null if the node does not answer. Only the first call for each run
+  // of the node waits for long, and `awaited` remembers that run.
+  static std::shared_ptr<const MappedTable> reopen(const std::filesystem::path& file, std::uint64_t& awaited);
 
-  MappedTable(int fd, const Identity& identity);
+  explicit MappedTable(Handout handout);
+  MappedTable(const Label& label, Condition reason);
   MappedTable(const MappedTable&) = delete;
   MappedTable& operator=(const MappedTable&) = delete;
   ~MappedTable();
 
   const View& view() const { return view_; }
+  std::uint64_t run() const { return label_.run; }
+  bool has_let_go() const { return has_let_go_; }
   // False if it was made before a reboot or in another time namespace, so that its deadline means nothing.
   bool shares_our_clock() const { return shares_our_clock_.load(std::memory_order_relaxed); }
-  // A forked child may be on another clock than its parent.
-  void compare_clocks() const noexcept;
-
-  // Gives the file's memory up for good. The view then shows an empty table that refuses reads for this
-  // reason, and those under way fail. The same happens by itself if the file cannot give a page.
-  bool let_go(Condition reason) const noexcept;
+  // A forked child lacks the thread, and may be on another clock than its parent.
+  void resume_in_child() noexcept;
 
  private:
-  std::uint64_t clock_;
-  mutable std::atomic<bool> shares_our_clock_;
-  mutable std::atomic<bool> has_let_go_ = false;
+  explicit MappedTable(const Label& label);
+  // Returns an errno, or 0.
+  int watch_node() noexcept;
+  void let_go(Condition reason) noexcept;
+
+  const Label label_;
+  std::atomic<bool> shares_our_clock_;
+  std::atomic<bool> has_let_go_ = false;
+  Addresses addresses_;
   View view_;
-  std::optional<BusGuard> guard_;
+  Fd life_, stop_;
+  std::optional<pthread_t> watcher_;
 };
 
 }  // namespace tidecast::table

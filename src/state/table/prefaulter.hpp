@@ -13,8 +13,9 @@ namespace tidecast::table {
 // It keeps no thread while nobody asks for more.
 class Prefaulter {
  public:
-  // Leaves alone what lies before `start`, a multiple of the page size.
-  Prefaulter(MutableBytes memory, std::uint64_t start, int advice = MADV_POPULATE_WRITE);
+  // Leaves alone what lies before `start`, a multiple of the page size. Most systems give a memfd no huge pages,
+  // unless the prefaulter `gathers` them.
+  Prefaulter(MutableBytes memory, std::uint64_t start, bool gathers = false);
 
   // Waits until the memory before `end` is there. False if the system has no room for it.
   [[nodiscard]] bool reach(std::uint64_t end) { return end <= ready_ || advance(end); }
@@ -23,7 +24,7 @@ class Prefaulter {
   bool advance(std::uint64_t end);
 
   MutableBytes memory_;
-  int advice_;
+  bool gathers_;
   std::size_t threads_;  // The most at once.
   std::uint64_t ready_;
   std::deque<std::future<int>> pieces_;  // Under way, from `ready_` on.

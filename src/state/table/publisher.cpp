@@ -1,12 +1,6 @@
 #include "table/publisher.hpp"
 
 namespace tidecast::table {
-namespace {
-
-// A look is one system call, and proofs may come with every frame.
-constexpr Duration kLookInterval = 100us;
-
-}  // namespace
 
 void Publisher::lend(const Totals& totals) {
   require(!totals_, "a table is handed back before it is lent again");
@@ -24,12 +18,6 @@ void Publisher::set_last_discarded(Sequence last) {
 }
 
 void Publisher::serve_until(Instant deadline, Instant proven) {
-  // Old pages pass every check that a local reader can make. So no proof that is much later than another
-  // program's write is ever published.
-  if (proven >= next_look_) {
-    if (storage_.memory.watch().look()) return withdraw(Condition::damaged);
-    next_look_ = proven + kLookInterval;
-  }
   const std::int64_t deadline_ns = deadline.time_since_epoch().count();
   deadline_ns_.store(deadline_ns, std::memory_order_relaxed);
   storage_.header().proven_ns.store(proven.time_since_epoch().count(), std::memory_order_relaxed);
@@ -45,7 +33,6 @@ void Publisher::set_condition(Condition condition) {
 void Publisher::withdraw(Condition condition) {
   condition_ = condition;
   deadline_ns_ = 0;
-  next_look_ = Instant::min();
   storage_.header().withdraw(condition);
 }
 
@@ -54,14 +41,10 @@ bool Publisher::has_sound_header() const {
   const Sequence shown{header.applied};
   return storage_.has_its_fixtures() && shown >= applied_ && shown <= allowed_ &&
          header.last_discarded == last_discarded_.value && header.deadline_ns == deadline_ns_ &&
-         header.book == book_.value && header.condition == condition_ && !storage_.memory.watch().has_seen();
+         header.book == book_.value && header.condition == condition_;
 }
 
 void Publisher::rewrite_header(Condition condition) {
-  if (storage_.is_damaged()) {
-    storage_.memory.mend_truncation();
-    storage_.memory.watch().forget();
-  }
   withdraw(condition);
   if (!storage_.has_its_fixtures()) {
     storage_.header().identity = storage_.fixtures.identity;

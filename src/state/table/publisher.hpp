@@ -45,7 +45,6 @@ class Publisher {
   bool has_allowed_more() const { return allowed_ > applied_; }
 
   // Reads that begin before `deadline` are served. `proven` is when the state was last known to be current.
-  // It withdraws instead if it finds that another program has written to the table's file.
   void serve_until(Instant deadline, Instant proven);
   // Any thread.
   Instant deadline() const { return Instant(Duration(deadline_ns_.load())); }
@@ -54,10 +53,10 @@ class Publisher {
   // Refuses reads at once, those under way too, until the next serve_until().
   void withdraw(Condition condition);
 
-  // Whether the header has its fixtures and what was stored here, and no other writer has been found. It is
+  // Whether the header has its fixtures and what was stored here. It is
   // cheap enough for each turn.
   bool has_sound_header() const;
-  // Withdraws, and makes that so. Another writer is forgotten only when a damaged table is cleared.
+  // Withdraws, and makes that so.
   void rewrite_header(Condition condition);
 
  private:
@@ -68,7 +67,6 @@ class Publisher {
   std::optional<Totals> totals_;
   std::atomic<std::int64_t> deadline_ns_ = 0;
   Condition condition_ = Condition::starting;
-  Instant next_look_ = Instant::min();
 };
 
 }  // namespace tidecast::table

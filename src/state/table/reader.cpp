@@ -57,7 +57,6 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
 
 Listing Reader::list(std::string_view prefix, ListCursor cursor) {
   State::Waiting waiting{Clock::now()};
-  table::BusGuard::admit_thread();
   prefix = state_->prefix.assign(prefix.substr(0, kMaxKeyBytes + 1));
   Listing listing = state_->lister.list(state_->view(), waiting.start, prefix, cursor);
   state_->persist(listing, waiting,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <immintrin.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -19,7 +18,7 @@ namespace tidecast {
 struct Reader::State {
   // A write that takes longer than this has probably lost its core, perhaps to this very reader.
   static constexpr Duration kYieldAfter = 50us;
-  // A refused reader looks this often for a new file. Shorter silences, the usual kind, cost no system call.
+  // A refused reader looks this often for a new table. Shorter silences, the usual kind, cost no system call.
   static constexpr Duration kFollowEvery = 2ms;
 
   static constexpr Reading kOtherClock{.refusal = Refusal::stale, .reason = "other_clock"};
@@ -33,11 +32,10 @@ struct Reader::State {
   explicit State(const std::filesystem::path& path, const table::Shadow* writers = nullptr)
       : file(std::filesystem::absolute(path)),
         shadow(writers),
-        table(open()),
+        table(checked(table::MappedTable::open(file))),
         viewers{table::Viewer(view()), table::Viewer(view())} {}
 
-  std::shared_ptr<const table::MappedTable> open() const {
-    auto opened = table::MappedTable::open(file);
+  std::shared_ptr<const table::MappedTable> checked(std::shared_ptr<const table::MappedTable> opened) const {
     if (shadow && !shadow->fits(opened->view()))
       throw std::runtime_error(file.string() + " is another table");
     return opened;
@@ -46,7 +44,6 @@ struct Reader::State {
 
   // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
   table::Viewer& next_viewer() {
-    table::BusGuard::admit_thread();
     return viewers[++reads % viewers.size()];
   }
 
@@ -54,36 +51,24 @@ struct Reader::State {
 
   template <class Part>
   void announce(std::span<const Part> parts) {
-    table::BusGuard::admit_thread();
     viewers[0].announce(parts);
   }
 
-  // True if it moved to a new file.
+  // True if it moved to a new table.
   bool follow(Instant now) {
     const Instant deadline(Duration(table->view().header().deadline_ns.load(std::memory_order_relaxed)));
     if (now < next_look || (table->shares_our_clock() && now - kFollowEvery < deadline)) return false;
     next_look = now + kFollowEvery;
     try {
-      auto latest = open();
-      if (latest == table) return false;
-      table = std::move(latest);
+      auto latest = table::MappedTable::reopen(file, awaited_run);
+      if (!latest || latest == table) return false;
+      table = checked(std::move(latest));
     } catch (const std::runtime_error&) {
-      if (was_removed()) table->let_go(table->view().header().condition);
       return false;  // The old table's refusal stands until there is a good new one.
     }
     for (table::Viewer& viewer : viewers) viewer.move_to(view());
     lister.leave_table();
     return true;
-  }
-
-  // Its node may need the memory for the next table. A process that has changed its root misses the folder
-  // too.
-  bool was_removed() const {
-    const auto lacks = [](const std::filesystem::path& path) {
-      return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
-    };
-    return lacks(file) &&
-           (table->view().header().condition == table::Condition::stopped || !lacks(file.parent_path()));
   }
 
   // A table on another clock has a deadline that means nothing here.
@@ -125,6 +110,7 @@ struct Reader::State {
   std::filesystem::path file;
   const table::Shadow* shadow;
   std::shared_ptr<const table::MappedTable> table;
+  std::uint64_t awaited_run = table->run();
   std::array<table::Viewer, 2> viewers;
   std::size_t reads = 0;
   table::Lister lister;

@@ -257,9 +257,6 @@ TEST_F(ReaderTest, FollowsARestart) {
   Reader reader = Reader::open(file);
   table.reset();
   EXPECT_EQ(reader.read({"k"}).reason, "stopped");
-  struct stat status{};
-  ASSERT_EQ(::stat(file.c_str(), &status), 0);
-  EXPECT_LT(status.st_blocks * 512, status.st_size / 4);
   expect_new_life_is_read(reader);
 }
 
@@ -309,7 +306,7 @@ TEST_F(ReaderTest, FollowsAKilledNode) {
         testing::KilledBySignal(SIGKILL), "");
     Reader reader = Reader::open(file);
     if (file_deleted) std::filesystem::remove(file);
-    EXPECT_EQ(static_cast<bool>(reader.read({"k"})), !file_deleted);
+    EXPECT_EQ(reader.read({"k"}).reason, "stopped");
     expect_new_life_is_read(reader);
   }
 }
@@ -317,24 +314,21 @@ TEST_F(ReaderTest, FollowsAKilledNode) {
 TEST_F(ReaderTest, ATableFromAnotherBootNeverServes) {
   auto table = std::make_unique<Table>(file, kCapacity);
   serve(*table);
+  table.reset();
   overwrite(offsetof(Identity, clock), 1);
   Reader reader = Reader::open(file);
   EXPECT_EQ(reader.read({}).reason, "other_clock");
   EXPECT_EQ(reader.read_ranges({{"k"}}).reason, "other_clock");
   EXPECT_EQ(reader.list("", 0).reason, "other_clock");
-  table.reset();
   expect_new_life_is_read(reader);
 }
 
-TEST_F(ReaderTest, OneThatOpenedAtADamagedClockReadsOnceThatIsMended) {
+TEST_F(ReaderTest, TakesTheClockAndTheSizeFromTheNodeAndNotFromItsFile) {
   Table table(file, kCapacity);
-  overwrite(offsetof(Identity, clock), 1);
-  Reader reader = Reader::open(file);
-  EXPECT_EQ(reader.read({}).reason, "other_clock");
-  table.clear();
   serve(table);
-  std::this_thread::sleep_for(5ms);
-  EXPECT_TRUE(reader.read({}));
+  overwrite(offsetof(Identity, clock), 1);
+  overwrite(offsetof(Identity, size), 1ULL << 40);
+  EXPECT_TRUE(Reader::open(file).read({}));
 }
 
 TEST_F(ReaderTest, RejectsWhatIsNotAWholeTable) {
@@ -344,19 +338,14 @@ TEST_F(ReaderTest, RejectsWhatIsNotAWholeTable) {
       {offsetof(Identity, slots), 0, "damaged"},
       {offsetof(Identity, slots), 8, "damaged"},
       {offsetof(Identity, slots), UINT64_MAX, "damaged"},
-      {offsetof(Identity, size), 1ULL << 40, "damaged"}};
+      {offsetof(Identity, size), 1ULL << 42, "damaged"}};
   for (const auto& [offset, word, message] : damages) {
     const Table table(file, kCapacity);
     overwrite(offset, word);
     expect_unreadable(message);
   }
-  for (const std::size_t size : {100'000, 100, 8}) {
-    {
-      const Table table(file, kCapacity);
-    }
-    std::filesystem::resize_file(writable(file), size);
-    expect_unreadable(size < sizeof(Identity) ? "not a Tidecast table" : "truncated");
-  }
+  std::filesystem::resize_file(writable(file), 8);
+  expect_unreadable("not a Tidecast table");
 }
 
 TEST_F(TableFileTest, IsPrivateUnlessAGroupIsNamed) {

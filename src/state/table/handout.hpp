@@ -1,0 +1,67 @@
+// How a node gives its table to local readers.
+//
+// The table lies in memfds, its pieces, which the node seals once it has mapped them. The kernel then lets nobody
+// write to one, map it for writing, or change its size. The table's file holds only a Label. Whoever connects to
+// the socket beside that file gets one message: the Label, a pipe that ends when the node does, and the pieces.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "base/fd.hpp"
+#include "base/mapping.hpp"
+#include "table/layout.hpp"
+
+namespace tidecast::table {
+
+struct Label {
+  Identity identity;
+  std::uint64_t run = 0;  // New at each start of the node.
+
+  bool operator==(const Label&) const = default;
+};
+
+struct Handout {
+  Label label;
+  Fd life;
+  std::vector<Fd> pieces;
+
+  // Empty if nobody listens there, or with `is_late` set if no answer came in time. Throws if it may not ask.
+  static std::optional<Handout> ask(const std::string& file, Duration patience, bool& is_late);
+  // It never waits. A reader that gets nothing asks again.
+  void send(int connection) const;
+};
+
+inline std::string socket_of(const std::string& file) { return file + ".socket"; }
+// A path that is short enough for a socket's address.
+inline std::string path_of(const Fd& fd) { return "/proc/self/fd/" + std::to_string(fd.get()); }
+
+// A sealed piece gives its memory back only as a whole, so a clean stop needs room for one more.
+constexpr std::size_t kMostPieces = 32;
+constexpr std::uint64_t piece_bytes(std::uint64_t table_size) {
+  return round_up(table_size / kMostPieces + 1, 8 * kHugePageBytes);
+}
+
+// The addresses of one table, which start at a huge page. They hold private zeros until pieces cover them.
+class Addresses {
+ public:
+  Addresses(std::uint64_t size, int protection);
+
+  std::byte* data() const { return start_; }
+  std::uint64_t size() const { return size_; }
+  MutableBytes piece(std::size_t index) const;
+
+  void cover(std::span<const Fd> pieces) const;
+  // Back to zeros, at once for all threads.
+  bool uncover(MutableBytes bytes) const noexcept;
+
+ private:
+  Mapping room_;
+  std::byte* start_;
+  std::uint64_t size_;
+  int protection_;
+};
+
+}  // namespace tidecast::table
