@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from cluster import STEADY, VOTERS, Cluster, always
+from cluster import STEADY, VOTERS, Cluster, always, first_served
 from harness import eventually, open_bug
 from resp_client import ReplyError
 
@@ -35,12 +35,14 @@ def test_a_replica_whose_clock_was_held_notices_and_serves_nothing_stale(cluster
     assert_no_stale_read_when_frames_are_late(cluster, 5)
 
 
-@pytest.mark.parametrize("stop", ["--suspend", "--hold"])
-def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine_stops(start_lab, stop):
+@pytest.mark.parametrize("stop, confirms", [("--suspend", False), ("--hold", False), ("--hold", True)])
+def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine_stops(start_lab, stop, confirms):
     def stale_reads():
-        cluster = Cluster(start_lab(5, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"}))
+        settings = {**STEADY, "timers.probe": "600ms", "timers.confirm_reads": str(confirms).lower()}
+        cluster = Cluster(start_lab(5, "--machine-faults", settings=settings))
         cluster.await_serving([5])
         with cluster.client(cluster.await_primary()) as writer, cluster.reader(5, "resp") as reader:
+            first_served(reader, "limit")
             cluster.run("fault", "--to", 5, "--delay", "520ms")
             cluster.run("clock", 5, stop, "500ms")
             end = time.monotonic() + 1
@@ -52,8 +54,9 @@ def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine
                     yield reply
         cluster.run("kill", "all")
 
-    with open_bug("K3", shows=stop == "--hold"):
-        for _ in range(20 if stop == "--hold" else 1):  # A probe may be due just then.
+    is_misled = stop == "--hold" and not confirms
+    with open_bug("K3", shows=is_misled):
+        for _ in range(20 if is_misled else 1):  # A probe may be due just then.
             assert not list(stale_reads())
 
 

@@ -126,6 +126,7 @@ class Process final : public Port, public replication::Host {
   void check_snapshots();
   void scrub(Instant now);
   void on_bit_flipped();
+  void check_confirmed_reads();
   void on_loaded(const log::Point& point);
 
   Cluster& cluster_;
@@ -157,6 +158,7 @@ class Process final : public Port, public replication::Host {
   std::optional<Address> detour_;
   std::vector<std::uint64_t> keyed_;  // By sender: the incarnation whose key it has.
   std::uint64_t clock_faults_ = 0;
+  std::map<Instant, Instant> pings_;  // When each left: by its own clock, and truly.
   Instant last_scrub_ = last_turn_;
   bool refuses_snapshot_ = false;
   bool has_flipped_bit_ = false;

@@ -16,6 +16,7 @@ replication::Timers draw_timers(Dice& dice) {
   timers.repair_retry = dice.between(300us, 600us);
   timers.election = dice.between(6 * timers.heartbeat, 10 * timers.heartbeat);
   timers.failover = dice.chance(0.5) ? timers.election : dice.between(5 * timers.heartbeat, timers.election);
+  timers.confirm_reads = timers.staleness.count() % 8 == 0;
   timers.probe = dice.spread(timers.election, 8 * timers.election);
   timers.sync_overdue = dice.between(2 * timers.election, 8 * timers.election);
   timers.transfer_idle = dice.between(4 * timers.election, 12 * timers.election);

@@ -21,6 +21,8 @@ class Watcher {
   void on_loaded(const log::Point& point);
   void on_applied(Bytes records);
   // Until the next load, an entry may fail its check.
+  // Its table has all that was applied by then, whatever any clock has done.
+  void check_current_at(Instant time) const { oracle_.check_current_at(node_, *version_, time); }
   void on_bit_flipped() { may_be_damaged_ = true; }
   void on_sent(frame::Kind kind, Bytes head);
   // Hands the message over, and checks that one of an old epoch changes nothing.

@@ -38,6 +38,11 @@ std::optional<Instant> ClockBound::proven(Stamp stamp) const {
   return best;
 }
 
+Instant ClockBound::asked_before(Stamp stamp) const {
+  const auto found = std::find_if(recent_.rbegin(), recent_.rend(), [&](const Sample& each) { return each.answer <= stamp; });
+  return found == recent_.rend() ? Instant{} : found->asked;
+}
+
 void ClockBound::on_answer(Instant asked, Stamp answer, Duration reach) {
   if (asked <= asked_after_) return;
   asked_after_ = asked;

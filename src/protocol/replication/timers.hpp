@@ -29,6 +29,11 @@ struct Timers {
   // Longer than the time between two voters' noticing a fault that they share, or its end. Not a setting.
   Duration lasting_handicap = 3s;
 
+  // Each read waits for the answer to a question that was sent after it began, so no held clock misleads it. It is off
+  // because a read then takes some 200 us, and the primary gets a ping each heartbeat. Turn it on where a hypervisor may hold a
+  // node's clock. See journal/pings.md.
+  bool confirm_reads = false;
+
   // A primary that stalls has stopped all reads already, and an election takes only two syncs. So a node that
   // polls on a core of its own waits little longer than that. Any other may be kept from running for longer.
   void set_failover(bool has_own_core) {

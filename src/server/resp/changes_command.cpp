@@ -140,7 +140,9 @@ Wait Session::changes(Words words) {
   }
   if (writer_.connection->has_hung_up()) consumer_->stop_waiting();
 
-  const Reading reading = context_.reader.read_ranges_after(0, {});
+  const bool may_read = is_confirmed();
+  if (!may_read && may_await_confirmation()) return Wait::progress;
+  const Reading reading = !may_read ? unconfirmed() : context_.reader.read_ranges_after(0, {});
   // The primary answers a write before a read can show it.
   const Sequence newest{std::max(reading.sequence.value, replies_.last_written())};
   const feed::Consumer::Moment moment{context_.now, reading ? std::optional(newest) : std::nullopt,

@@ -339,6 +339,8 @@ auto Session::try_or_park(Try attempt) {
 }
 
 Reading Session::read_table(SequenceNumber after, Reader::Ranges ranges) {
+  if (!is_confirmed()) [[unlikely]]
+    return unconfirmed();
   // A read may wait for its number through many tries, so those copy nothing.
   if (after != 0 && after > context_.table.header().applied) [[unlikely]] {
     if (const Reading early = context_.reader.read_after(after, Words{}); !early) return early;
@@ -363,6 +365,7 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   // Hoarders have kept the line waiting, and each such read in it would add its own wait.
   if (grant_.size() > 0 && context_.grants.has_suspects()) patience_.end();
   if (is_worth_a_wait(reading)) {
+    if (reading.refusal == Refusal::stale && may_await_confirmation()) return Wait::progress;
     const bool awaits_write =
         reading.reason == table::Viewer::kBusy && (waiting_read_ || context_.table.header().decided != 0);
     if (patience_.lasts(Clock::now(), awaits_write ? table::Viewer::ride_out(context_.table) : Duration{}))
@@ -409,6 +412,7 @@ Wait Session::list(Words words) {
   const SequenceNumber after = words.size() > 3 ? to_sequence(words[3]) : SequenceNumber();
   // Before the page, all of which is then no older.
   const std::uint64_t wanted = std::max(after.value, replies_.last_written());
+  if (!is_confirmed()) return refuse_read(unconfirmed(), wanted);
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
     return refuse_read(now, wanted);
   const Listing page = !waiting_read_ && context_.table.header().decided == 0
@@ -439,6 +443,7 @@ Wait Session::find(Words words) {
   groups::PageEnd from;
   groups::Search search = parse_search(words.subspan(1), scope_, from);
   const std::uint64_t wanted = std::max({search.after.value, from.sequence.value, replies_.last_written()});
+  if (!is_confirmed()) return refuse_read(unconfirmed(), wanted);
   std::size_t left_out = 0;
   GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {
     const GroupPage found = read.find(Clock::now(), has_waited, search);

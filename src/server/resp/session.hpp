@@ -26,7 +26,10 @@ class Session {
   // Answers a request with an error.
   void reject(std::string_view error);
   // Reads that arrive from now on get a fresh allowance of patience.
-  void renew_patience() { patience_.renew(); }
+  void renew_patience() {
+    patience_.renew();
+    if (context_.services.config.timers.confirm_reads) received_at_ = Clock::now();
+  }
   // A read has waited that long, and end_patience() would have it refused.
   bool has_patient_read(Duration time) const { return patience_.has_kept_a_read(context_.now, time); }
   void end_patience() { patience_.end(); }
@@ -126,6 +129,9 @@ class Session {
   template <class Try>
   auto try_or_park(Try attempt);
   void end_waiting_read();
+  bool is_confirmed() const { return context_.table.header().confirms(received_at_); }
+  Reading unconfirmed() const { return table::Viewer::stale(context_.table, table::Viewer::kUnconfirmed); }
+  bool may_await_confirmation() const { return Clock::now() < received_at_ + context_.services.config.timers.staleness; }
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   // False while the node's thread may yet publish its state as of this request.
   bool has_fresh_state();
@@ -151,6 +157,7 @@ class Session {
   const Address peer_;
   std::optional<Instant> state_wanted_;
   Patience patience_;
+  Instant received_at_ = Instant::min();  // Its last requests, if the node confirms reads.
   Grant grant_;
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
   bool is_logged_ = false;                     // The request that is to be offered again.

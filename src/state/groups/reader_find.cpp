@@ -36,7 +36,7 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
         found ? from.refusal(found, state_->view().header()) : std::nullopt;
     return refusal ? GroupPage{*refusal} : found;
   };
-  GroupPage page = attempt(waiting.start);
+  GroupPage page = attempt(state_->admit(waiting));
   state_->persist(page, waiting, attempt);
   if (!page) return {page, {}, finding.cursor};
   page.cursor = finding.cursor = groups::PageEnd{page.cursor, page.sequence}.to_cursor();

@@ -46,6 +46,10 @@ class Publisher {
 
   // Reads that begin before `deadline` are served. `proven` is when the state was last known to be current.
   void serve_until(Instant deadline, Instant proven);
+  // From the first call on, a read that begins at `asked` or later waits for another.
+  void confirm_before(Instant asked) {
+    storage_.header().unconfirmed_ns.store(unconfirmed_ns_ = std::max<std::int64_t>(asked.time_since_epoch().count(), 1));
+  }
   // Any thread.
   Instant deadline() const { return Instant(Duration(deadline_ns_.load())); }
   void set_condition(Condition condition);
@@ -66,6 +70,7 @@ class Publisher {
   ClusterId book_;
   std::optional<Totals> totals_;
   std::atomic<std::int64_t> deadline_ns_ = 0;
+  std::int64_t unconfirmed_ns_ = 0;
   Condition condition_ = Condition::starting;
 };
 

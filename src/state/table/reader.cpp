@@ -30,7 +30,7 @@ void table::OwnReader::limit_spinning(Reader& reader, std::uint64_t work) {
 Reading Reader::read_after(SequenceNumber sequence, Keys keys) {
   State::Waiting waiting{Clock::now()};
   table::Viewer& viewer = state_->next_viewer();
-  Reading reading = viewer.read(waiting.start, sequence, keys);
+  Reading reading = viewer.read(state_->admit(waiting), sequence, keys);
   if (!state_->is_served(reading)) [[unlikely]]
     state_->persist(reading, waiting, [&](Instant now) { return viewer.retry(now); });
   return reading;
@@ -44,7 +44,7 @@ Reading Reader::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
 std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
   State::Waiting waiting{Clock::now()};
   table::Viewer& viewer = state_->next_viewer();
-  const std::span<Reading> readings = viewer.read(waiting.start, queries);
+  const std::span<Reading> readings = viewer.read(state_->admit(waiting), queries);
   // Before any wait, since a move to another table would leave these looking served.
   if (!state_->table->shares_our_clock()) [[unlikely]]
     std::ranges::fill(readings, State::kOtherClock);
@@ -58,7 +58,7 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
 Listing Reader::list(std::string_view prefix, ListCursor cursor) {
   State::Waiting waiting{Clock::now()};
   prefix = state_->prefix.assign(prefix.substr(0, kMaxKeyBytes + 1));
-  Listing listing = state_->lister.list(state_->view(), waiting.start, prefix, cursor);
+  Listing listing = state_->lister.list(state_->view(), state_->admit(waiting), prefix, cursor);
   state_->persist(listing, waiting,
                   [&](Instant now) { return state_->lister.retry(state_->view(), now, prefix, cursor); });
   if (!listing) listing.cursor = cursor;

@@ -74,6 +74,25 @@ struct Reader::State {
   // A table on another clock has a deadline that means nothing here.
   bool is_served(const Reading& reading) const { return reading && table->shares_our_clock(); }
 
+  // Before each try, which takes the result for `now`. The node's own readers leave this to their sessions.
+  Instant admit(const Waiting& waiting, Instant now) const {
+    const bool may_try = table->view().header().confirms(waiting.start) || shadow || await_confirmation(waiting.start);
+    return may_try ? now : table::Viewer::kUnconfirmed;
+  }
+  Instant admit(const Waiting& waiting) const { return admit(waiting, waiting.start); }
+
+  // For as long as the staleness bound, whatever the patience.
+  [[gnu::noinline]] bool await_confirmation(Instant start) const {
+    const table::Header& header = table->view().header();
+    while (!header.confirms(start)) {
+      const Instant now = Clock::now(), deadline(Duration(header.deadline_ns.load()));
+      const Instant proven(Duration(std::max<std::int64_t>(header.proven_ns, 0)));
+      if (now >= deadline || now - start >= deadline - proven || !table->shares_our_clock()) return false;
+      now - start > kYieldAfter ? std::this_thread::yield() : _mm_pause();
+    }
+    return true;
+  }
+
   // Tries again until `reading` is served, or refused for good, or the patience has run out.
   template <class Result, class Retry>
   void persist(Result& reading, Waiting& waiting, Retry retry) {
@@ -93,7 +112,7 @@ struct Reader::State {
         if (busy && has_retried) await_publication(now - *waiting.busy_since);
         _mm_pause();
       }
-      reading = retry(Clock::now());
+      reading = retry(admit(waiting, Clock::now()));
     }
   }
 

@@ -47,6 +47,27 @@ class ReaderTest : public TableFileTest {
   }
 };
 
+TEST_F(ReaderTest, WaitsForAQuestionThatLeftAfterItBeganIfItsNodeConfirmsReads) {
+  Table table(file, kCapacity);
+  write(table, "k", "before the hold");
+  Reader reader = Reader::open(file);
+  reader.set_patience({});
+  table.publisher().confirm_before(Clock::now());
+  table.serve_until(Clock::now() + 1h, Clock::now() + 1h - 1ms);
+  EXPECT_EQ(reader.read({"k"}).refusal, Refusal::stale);
+  EXPECT_EQ(reader.read_ranges({{"k"}}).refusal, Refusal::stale);
+  EXPECT_EQ(reader.list("", {}).refusal, Refusal::stale);
+
+  serve(table);
+  const std::jthread node = repeat([&] {
+    const Instant asked = Clock::now();
+    std::this_thread::sleep_for(10ms);
+    if (table.applied() == Sequence{1}) write(table, "k", "during the hold");
+    table.publisher().confirm_before(asked);
+  });
+  EXPECT_THAT(reader.read({"k"}).values, ElementsAre("during the hold"));
+}
+
 TEST_F(ReaderTest, WaitsUntilAKeyChangesOrItsReadIsRefused) {
   Table table(file, kCapacity);
   write(table, "halt", "no");
