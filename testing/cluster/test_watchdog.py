@@ -145,8 +145,27 @@ def test_a_voter_that_is_frozen_with_its_sentry_is_restarted(manager, start_lab)
     eventually(lambda: lab.info(3)["uptime_ms"] > 2500)
     os.kill(sentry_of(pid), signal.SIGSTOP)
     lab.run("pause", 3)
-    with open_bug("K28"):
-        assert comes_true(lambda: manager.is_asked_to_restart(pid), 15 * WATCHDOG_SECONDS)
+    eventually(lambda: manager.is_asked_to_restart(pid), 8 * WATCHDOG_SECONDS)
+
+
+def test_a_voter_that_freezes_before_it_has_heard_another_is_restarted(manager, start_lab):
+    lab = start_lab(4)
+    lab.run("kill", "all")
+    lab.run("start", 3, env=manager.environment)
+    pid = lab.node(3)["pid"]
+    eventually(lambda: "READY=1" in manager.notices[pid])
+    lab.run("pause", 3)
+    eventually(lambda: manager.is_asked_to_restart(pid), 8 * WATCHDOG_SECONDS)
+
+
+def test_a_voter_whose_sentry_no_signal_can_thaw_is_restarted(manager, start_lab):
+    """A debugger holds the sentry, as the freezer of a control group would."""
+    lab = start_lab(4, env=manager.environment)
+    pid = lab.node(3)["pid"]
+    with stuck(sentry_of(pid)):
+        lab.run("pause", 3)
+        with open_bug("K28"):
+            assert comes_true(lambda: manager.is_asked_to_restart(pid), 4 * WATCHDOG_SECONDS)
 
 
 def test_a_sentry_that_has_ended_is_replaced(manager, start_lab):

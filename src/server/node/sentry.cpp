@@ -61,7 +61,7 @@ class Watch {
       if (orders_.freeze_limit == Duration{}) continue;
       frozen = has_run() ? Duration{} : frozen + kTick;
       // Asking takes time. The others may serve just because a freeze that this voter shared has ended.
-      if (frozen < orders_.freeze_limit || !witnesses_.is_any_serving(orders_.transfer_idle) || has_run())
+      if (frozen < orders_.freeze_limit || !can_be_spared() || has_run())
         continue;
       sd_pid_notify(orders_.voter, 0, "WATCHDOG=trigger");
       std::fputs("no thread of this voter runs: asking systemd to restart it\n", stderr);
@@ -70,6 +70,11 @@ class Watch {
   }
 
  private:
+  // A voter that has heard from no other has not joined, so it has no seat to lose.
+  bool can_be_spared() const {
+    return witnesses_.voters == VoterAddresses{} || witnesses_.is_any_serving(orders_.transfer_idle);
+  }
+
   // False once the voter has hung up.
   bool listen() {
     ssize_t size = 0;
@@ -96,6 +101,16 @@ class Watch {
   Witnesses witnesses_{};
 };
 
+// The kernel continues this process every tick, so a signal that stops it with its voter has no lasting effect.
+void refuse_to_stay_stopped() {
+  std::signal(SIGCONT, [](int) {});  // A timer whose signal is ignored does not go on.
+  sigevent event{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
+  const itimerspec ticks{to_timespec(kTick), to_timespec(kTick)};
+  timer_t timer{};
+  if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0 || timer_settime(timer, 0, &ticks, nullptr) != 0)
+    fail_errno("cannot start the sentry's timer");
+}
+
 }  // namespace
 
 void Sentry::run() noexcept try {
@@ -118,6 +133,14 @@ void Sentry::run() noexcept try {
     _exit(0);
   });
   mourner.detach();
+  if (orders.freeze_limit > Duration{}) {
+    // Only the other thread takes that signal, which would interrupt this one's questions.
+    sigset_t continues;
+    sigemptyset(&continues);
+    sigaddset(&continues, SIGCONT);
+    pthread_sigmask(SIG_BLOCK, &continues, nullptr);
+    refuse_to_stay_stopped();
+  }
   watch.run(notice);
   while (true) pause();
 } catch (const Error&) {
