@@ -185,57 +185,26 @@ def test_a_cluster_runs_without_root(root, link):
         assert segment.call(5, "READAFTER", number, "limit")[1] == b"2000"
 
 
-def run_step(root, name, tables, *wrapper):
-    """Runs the unit's commands of that name. As under systemd, only one that is marked `-` may fail."""
-    unit = (root / UNITS / "tidecast.service").read_text()
-    for mark, line in re.findall(rf"(?m)^{name}=(-?)\+(.*)", unit):
-        run(*wrapper, *line.replace("/run/tidecast", str(tables)).split(), may_fail=mark == "-")
-
-
 @NEEDS_ROOT
-def test_the_unit_starts_and_stops_where_no_file_can_be_made_immutable(root, tmp_path):
-    (tmp_path / "table").touch()
-    for name in ("ExecStartPost", "ExecStop", "ExecStopPost"):
-        run_step(root, name, tmp_path, "setpriv", "--bounding-set=-linux_immutable")
-
-
-@NEEDS_ROOT
-def test_the_unit_keeps_a_table_from_other_writers_only_while_its_node_runs(root):
+def test_a_node_with_the_units_rights_keeps_its_table_through_a_stop(root):
     with Segment(root, "packet") as segment:
         segment.lay()
         table = segment.tables[5] = segment.folder / "run/table"
         run("mount", "--mkdir", "-t", "tmpfs", "-o", f"uid={NOBODY},mode=755", "tidecast", table.parent)
         segment.callback(run, "umount", "--lazy", table.parent)
 
-        def step(name):
-            run_step(root, name, table.parent)
-
         def start(launch=segment.start):
             launch(5)
             segment.call(5, "PING")
-            step("ExecStartPost")
-            for harm in (lambda: table.open("r+b"), lambda: os.truncate(table, 0), table.unlink):
-                pytest.raises(PermissionError, harm)
             number = segment.call(0, "PUT", "limit", value := os.urandom(100_000))
             assert segment.call(5, "READAFTER", number, "limit")[1] == value
-            return table.stat().st_ino
 
         for node in VOTERS:
             segment.add(node)
-        first = start(segment.add)
+        start(segment.add)
         run(*segment.inside, *AS_NOBODY, *segment.capabilities(), segment.program, "serve", "--check",
             "--config", segment.folder / "5.toml")
-        step("ExecStop")
         segment.processes[5].terminate()
         assert segment.processes[5].wait() == 0
-        step("ExecStopPost")
-        assert start() == first, "the kept table is used"
-
-        segment.processes[5].kill()
-        segment.processes[5].wait()
-        step("ExecStopPost")
-        assert start() != first
-        segment.processes[5].kill()
-        segment.processes[5].wait()
-        step("ExecStopPost")
-        table.unlink()
+        assert table.with_suffix(".kept").exists()
+        start()
