@@ -1,6 +1,6 @@
 # K204: a whole but old entry spoiled a checkpoint, and decided writes
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -26,34 +26,28 @@ Reads and listings through the node's port are compared with the shadow too, and
 
 A snapshot also fails if the hash changes while the position does not, or if a primary's table takes a put between two runs of writes.
 
-Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And local readers have no shadow, so they cannot tell old pages. One attempt to give them the shadow failed, as told below. That is no proof that none can succeed.
-
-Three things guard them instead. The file is read-only even for its owner, who lends itself the permission only to open an earlier table. And the node has an inotify watch on the file, which it looks at before it publishes a proof of freshness, unless it did so for a proof under 100 µs earlier.
-So no read is served that begins more than the staleness bound and 100 µs after another program's write has returned, even if the node is paused. The node then reloads, and does so again if a write came during that load.
-
-Third, the packaged unit makes `/run/tidecast/table` immutable once the node has started, so that not even root can open it for writing, and clears the flag before a stop and after a crash.
-So the bug remains for a node that is run otherwise or has its table elsewhere, and for a program that opened the file for writing while the flag was clear.
-There it takes root or a `chmod`, and lasts for one write and about a millisecond. The kernel reports no store through a mapping, so such pages are served until a write or the scrub meets them, within a minute.
+Local readers have no shadow, so the table now lies in [sealed memory](../../docs/design/table.md#the-seals), where no other program can put old pages. A debugger of the node can still change that memory, as it can the node's code.
 
 ## Test
 
 `test_old_pages_in_the_primarys_table_decide_no_write` and `test_a_backup_of_old_pages_fails_or_can_be_restored` failed before the fix, in all four cases. `OldPages` in `shadow_test.cpp` puts back random pages and cache lines. `Directed.ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd` was marked as expected to fail for a primary, and now covers a standby too.
 
-`test_no_read_through_a_nodes_port_is_served_from_old_pages` failed on a primary and on a replica before those reads had the shadow. `test_no_local_read_is_served_from_old_pages` runs without the unit, stores through a mapping, and is expected to fail.
-`test_overwritten_tables.py` puts a copy back with `dd` and `cp`, and failed before the watch. `OtherWriter` and `ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt` are in `file_test.cpp`.
-`test_the_unit_keeps_a_table_from_other_writers_only_while_its_node_runs` runs the unit's commands around a node, and fails without them.
+`test_no_read_through_a_nodes_port_is_served_from_old_pages` failed on a primary and on a replica before those reads had the shadow.
+`test_no_local_read_is_served_from_old_pages` stores through a mapping of the file, and of each piece. Its earlier form was expected to fail. `NoDescriptorCanChangeOrCutIt` tries each system call, and `AReaderOfAPausedNodeRefusesAndThenFollowsIt` checks that idle readers free a dead node's memory.
+Tests of damage now write through `/proc/PID/mem`.
 
 ## Cost
 
 A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. So does each key of a read through the port. A start with a kept table reads its index and the head of each entry.
 
-A look at the watch took 320 to 410 ns, so at most 0.4% of the node's thread. Reads do nothing more. Each node takes one of its user's inotify instances, of which the kernel allows 128 by default. A lab may have more nodes, so one that gets no watch says so and runs.
-
-The unit needs a tmpfs that has the flag, as that of Linux 6.1 does, and a root that may set it. Elsewhere the node [runs without it](K337-unit-cannot-start-without-the-flag.md). A node that gets `SIGTERM` other than from `systemctl stop` or `restart` reloads its table, since the flag is then cleared after it has noted the file's time.
+A clean stop and a warm start each copy the table. A reading process has a thread, and one that is stopped holds a dead node's table until it runs. A lack of memory now meets the kernel's OOM killer, and not a full tmpfs, though the start still checks that folder's room.
 
 As first built, the most writes a second fell from about 1.15 to 0.75 million. A run's word was not prefetched, and the writer made the reader's check of a missing key as well as its own. Both were then mended.
 
 ## Tries and wrong guesses
+
+The table was first a named file, with three guards: a read-only mode, an inotify watch, and the immutable flag under the packaged unit. A store through a mapping passed the first two, and containers lack the third. The seals replaced all of them.
+The costs for which seals were first turned down, below, were met by cutting the table into pieces and by the readers' thread. Sealing only the size would have let the node free a table under a stopped reader, but would have left root a way to write.
 
 [The shadow was built as a System V segment](../../experiments/shadow-in-a-segment.patch), which has no file to put back, and which local readers attach. On a lab, a local read of old pages was then refused, where it gave the old value. But a reader in another IPC namespace, as in a container that mounts the tables' folder, could not open the table at all, and it works today. Nor could any reader while the node was stopped. Going on without the shadow would leave the bug for those readers, unseen. So it was not taken.
 

@@ -1,6 +1,6 @@
 # K25: truncating the table's file killed the node and its readers
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,26 +16,19 @@ Both map the file, and a page past its end cannot be touched.
 
 ## Fix
 
-`BusGuard` handles `SIGBUS` for the tables' mappings, and passes every other fault on. A reader maps zeros over its table, which refuse reads, and opens the file again.
-The node empties the file, header first, and gives it its size back. It then finds its header damaged, and reloads.
-
-The kernel ends a process whose thread faults with `SIGBUS` blocked, whatever its handler, and many servers block every signal in their workers. So a thread's first read unblocks it.
-
-A thread that blocks it again after that still dies. A read promises to make no system call, so it must touch the mapping, and can neither see nor change its signal mask, which only the kernel holds. So the touch must not fault, and the file must be one that cannot shrink. Only a file without a name can be sealed so, and a table needs its name to be opened by other users and to outlast a clean stop.
-
-Root can also make a named file immutable, and the packaged unit [does so](K204-entry-outside-the-hash.md#the-immutable-flag) while its node runs. An immutable file cannot be removed either, so a stopped node's table goes without the flag.
-The bug remains for that table, and for a node that runs without the unit. The file is read-only even for its owner, so it takes root or a `chmod`.
+The table lies in sealed memory, which cannot shrink, and nobody maps its file. [K204](K204-entry-outside-the-hash.md) has the design and its cost. The handler of `SIGBUS` is gone.
 
 ## Test
 
-`TableFileTest.ATruncatedTableRefusesReadsUntilItIsLoadedAgain` and `TableFileTest.ABusErrorOfAnotherFileStillEndsTheProcess`.
-`BlockedSignals.ATruncationDoesNotEndTheReader` failed before reads unblocked the signal. `BlockedSignals.NorIfItBlocksThemAfterItsFirstRead` is expected to fail.
+`TableFileTest.ATruncationHarmsNoReaderEvenIfItBlocksSignals`, whose earlier form was expected to fail, and `NoDescriptorCanChangeOrCutIt`.
 
 ## Cost
 
-A process that opens a `Reader` has a handler of `SIGBUS`. A thread's first read makes one system call, and the rest test a flag.
+That of K204.
 
 ## Tries and wrong guesses
+
+The first fix handled `SIGBUS`. But the kernel ends a process whose thread faults with that signal blocked, whatever its handler.
 
 A first version let a start replace an empty file. `AnotherKindOfFileIsLeftAlone` forbids that, so it was taken out.
 

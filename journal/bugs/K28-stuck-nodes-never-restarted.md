@@ -22,13 +22,15 @@ A beacon carries both catch-up addresses, and a stuck voter asks at each.
 A voter with a watchdog forks a sentry before any thread starts. Each tick, the steward tells it whom to ask, and with which keys. If the voter uses no CPU for the watchdog's time, and another voter serves,
 the sentry asks systemd for the restart. The unit has `NotifyAccess=all` for that.
 
-**What remains.** The sentry is in the unit, so it freezes with the voter under `systemctl freeze` or `systemctl kill -s STOP`, which an operator means. Nor can it help a voter that freezes before it has heard where the others are, in its first second.
+A sentry has the kernel send it `SIGCONT` every tick, so it outlasts a `SIGSTOP` of the whole unit. It restarts a voter that has heard no other without asking, since that voter has not joined.
+
+**What remains.** The sentry is in the unit, so it freezes with the voter under `systemctl freeze`. A sentry in a unit of its own is left to try.
 A sentry that is killed is not replaced, since a process with threads cannot fork one safely. The voter logs that.
 
 ## Test
 
 `testing/cluster/test_watchdog.py`. The tests of the clock, of network A and of the frozen voter fail without the fixes.
-That of a voter which freezes with its sentry is expected to fail.
+That of a voter which is stopped with its sentry was expected to fail, and now passes. One whose sentry no signal can thaw is expected to fail.
 Under systemd 252, a small program that does as the voter and its sentry do was restarted with `NotifyAccess=all`, and not with `main`.
 
 ## Cost

@@ -18,9 +18,9 @@ The clocks were compared once, when the table was mapped. For the held clock, a 
 
 A forked child compares the clocks again.
 
-**No fix is possible for the held clock.** Take a run without faults in which a replica serves a read. Now hold that machine with all its clocks just before the read, for 500 ms in which the primary applies a write, and delay its frames by as much.
-Its memory, its clocks and the frames that it has are the same in both runs, so it serves the read in both or in neither. Only an answer to a question sent after the read began could tell them apart. A local read is promised to make no system call,
-and 20 million reads a second cannot each ask the primary.
+**A read that waits for nothing cannot know of a held clock.** Take a run without faults in which a replica serves a read. Now hold that machine with all its clocks just before the read, for 500 ms in which the primary applies a write, and delay its frames by as much.
+Its memory, its clocks and the frames that it has are the same in both runs, so it serves the read in both or in neither. Only an answer to a question sent after the read began could tell them apart.
+`timers.confirm_reads` has every read [wait for such an answer](../pings.md#reads-that-wait). That breaks the goal of 50 µs, so it is off by default, and the bug stays open there.
 
 **Late frames no longer hide a hold for 0.3 s.** Followers now [ping the primary](../pings.md), and a bound proves nothing beyond two periods of those pings.
 

@@ -18,6 +18,8 @@ The flag is only a further guard, but the unit required it.
 
 That command is marked with `-`, so its complaint goes to the journal and the node runs. K204 and K25 remain on such hosts. The commands that clear the flag run only if it is set, and may still not fail.
 
+The flag, and the test below, went once the table was [sealed](K204-entry-outside-the-hash.md).
+
 ## Test
 
 `test_the_unit_starts_and_stops_where_no_file_can_be_made_immutable` runs the unit's commands without that capability, though not under systemd. It fails without the fix.

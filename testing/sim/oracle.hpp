@@ -71,7 +71,9 @@ class Oracle {
 
   // `node` would serve `version` until `deadline`, even if it never ran again.
   void check_deadline(NodeId node, const Version& version, Instant deadline) const;
-  void check_current_at(NodeId node, const Version& version, Instant time) const { check_deadline(node, version, time + staleness_); }
+  void check_current_at(NodeId node, const Version& version, Instant time) const {
+    check_deadline(node, version, time + staleness_);
+  }
   // A read of every key, by a client that has seen `token`, from a table that holds `version`.
   void check_read(NodeId node, const Version& version, const Version& token, const Reading& reading);
 

@@ -35,7 +35,7 @@ bool has_line_starting(const fs::path& file, std::string_view start) {
 // where that is.
 std::uint64_t flip_bits(const LabNode& node, std::string_view value, Random& random) {
   // Only the node's own mapping can be written, as by a debugger.
-  const fs::path process = fmt::format("/proc/{}", node.pid.value());
+  const fs::path process = fmt::format("/proc/{}", node.pid);
   std::ifstream maps(process / "maps");
   std::string line;
   while (line.find("tidecast-table") == std::string::npos || line.find(" rw-s ") == std::string::npos) {
@@ -44,13 +44,16 @@ std::uint64_t flip_bits(const LabNode& node, std::string_view value, Random& ran
   const off_t start = std::stoll(line, nullptr, 16);
   const Fd memory(::open((process / "mem").c_str(), O_RDWR | O_CLOEXEC));
   table::Identity identity;
-  if (!memory || ::pread(memory.get(), &identity, sizeof identity, start) < 0) fail_errno("cannot read the memory of {}", process.string());
+  if (!memory || ::pread(memory.get(), &identity, sizeof identity, start) < 0)
+    fail_errno("cannot read the memory of {}", process.string());
   Buffer copy(identity.size);
   for (std::size_t at = 0; at < copy.size(); at += kHugePageBytes) {
-    if (::pread(memory.get(), &copy[at], kHugePageBytes, start + at) < 0) fail_errno("cannot read the table of {}", process.string());
+    if (::pread(memory.get(), &copy[at], kHugePageBytes, start + at) < 0)
+      fail_errno("cannot read the table of {}", process.string());
   }
   const auto put_back = [&](std::uint64_t byte) {
-    if (::pwrite(memory.get(), &copy[byte], 1, start + byte) != 1) fail_errno("cannot damage the table of {}", process.string());
+    if (::pwrite(memory.get(), &copy[byte], 1, start + byte) != 1)
+      fail_errno("cannot damage the table of {}", process.string());
     return byte;
   };
   const std::string_view text = to_text(copy);
@@ -202,13 +205,14 @@ void Faults::write_aside(const Command& write) {
 }
 
 void Faults::damage_tables(const Nodes& nodes, std::string_view value, Random& random) {
+  const std::vector<LabNode> running = lab_.status();
   pause(nodes);  // Or the value could move, and another take its place.
   if (run_.failed) return;
   run_.has_damaged_tables = true;
   for (const int node : nodes) {
     const Instant since = Clock::now();
     run_.is_damaged[node] = true;
-    const std::uint64_t byte = flip_bits(nodes_[node].table, value, random);
+    const std::uint64_t byte = flip_bits(running[node], value, random);
     note(Kind::fault, since, fmt::format("damage the table of {}, also at byte {}", node, byte));
   }
   resume(nodes);

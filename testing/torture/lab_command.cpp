@@ -68,7 +68,8 @@ std::vector<LabNode> LabCommand::status() const {
     };
     nodes.push_back({fmt::format("{}:{}", text("host"), node.at("port").get<int>()), text("data"),
                      text("table"), text("log"), text("config"), node.at("up") == true,
-                     node.at("serving") == true, text("ended")});
+                     node.at("serving") == true, text("ended"),
+                     node.at("pid").is_null() ? 0 : node.at("pid").get<int>()});
   }
   return nodes;
 }

@@ -16,6 +16,7 @@ struct LabNode {
   bool up = false;
   bool serving = false;
   std::string ended;  // Like "signal 9".
+  int pid = 0;
 };
 
 // Runs the `tidecast` beside this program. Returns its output, or throws it.

@@ -127,7 +127,8 @@ void inspect_table(const fs::path& path, const Report& report) {
   const auto mapped = table::MappedTable::open(path);
   const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const auto kept = std::make_unique<table::Header>();
-  const bool is_kept = mapped->has_let_go() && ::pread(file.get(), kept.get(), sizeof *kept, 0) == sizeof *kept;
+  const bool is_kept =
+      mapped->has_let_go() && ::pread(file.get(), kept.get(), sizeof *kept, 0) == sizeof *kept;
   if (is_kept && fs::file_size(path) != mapped->view().size()) throw wal::Damage(path, "it is truncated");
   const table::Header& header = is_kept ? *kept : mapped->view().header();
   const bool is_fresh =

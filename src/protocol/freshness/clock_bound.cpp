@@ -39,7 +39,8 @@ std::optional<Instant> ClockBound::proven(Stamp stamp) const {
 }
 
 Instant ClockBound::asked_before(Stamp stamp) const {
-  const auto found = std::find_if(recent_.rbegin(), recent_.rend(), [&](const Sample& each) { return each.answer <= stamp; });
+  const auto found = std::find_if(recent_.rbegin(), recent_.rend(),
+                                  [&](const Sample& each) { return each.answer <= stamp; });
   return found == recent_.rend() ? Instant{} : found->asked;
 }
 

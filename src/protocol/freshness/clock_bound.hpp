@@ -44,8 +44,8 @@ class ClockBound {
   // clock may have been held between a stamp and a later answer.
   std::optional<Instant> proven(Stamp stamp) const;
 
-  // When the newest probe was sent that had been answered by the time of the stamp. That holds whatever any clock has
-  // done. Zero if there is none.
+  // When the newest probe was sent that had been answered by the time of the stamp. That holds whatever any
+  // clock has done. Zero if there is none.
   Instant asked_before(Stamp stamp) const;
 
   // The clocks have disagreed, and have yet to be seen agreeing.

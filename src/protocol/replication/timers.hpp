@@ -29,9 +29,9 @@ struct Timers {
   // Longer than the time between two voters' noticing a fault that they share, or its end. Not a setting.
   Duration lasting_handicap = 3s;
 
-  // Each read waits for the answer to a question that was sent after it began, so no held clock misleads it. It is off
-  // because a read then takes some 200 us, and the primary gets a ping each heartbeat. Turn it on where a hypervisor may hold a
-  // node's clock. See journal/pings.md.
+  // Each read waits for the answer to a question that was sent after it began, so no held clock misleads it.
+  // It is off because a read then takes some 200 us, and the primary gets a ping each heartbeat. Turn it on
+  // where a hypervisor may hold a node's clock. See journal/pings.md.
   bool confirm_reads = false;
 
   // A primary that stalls has stopped all reads already, and an election takes only two syncs. So a node that

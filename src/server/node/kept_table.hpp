@@ -1,5 +1,6 @@
-// A node that stops cleanly moves its table into its file, and beside it a note of what the table holds. The next
-// start takes the table back only if nothing has touched it, or a voter's folder, since the note was written.
+// A node that stops cleanly moves its table into its file, and beside it a note of what the table holds. The
+// next start takes the table back only if nothing has touched it, or a voter's folder, since the note was
+// written.
 #pragma once
 
 #include <optional>
@@ -25,7 +26,8 @@ class TableKeeper {
  public:
   // Removes the note, so that no start after a crash finds it. A table that was taken back is at `kept`.
   // It calls `on_progress` while it leaves one.
-  TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept, std::function<void()> on_progress);
+  TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept,
+              std::function<void()> on_progress);
   TableKeeper(const TableKeeper&) = delete;
   ~TableKeeper();
 

@@ -29,7 +29,8 @@ std::vector<link::Options> sides_of(const config::Config& config);
 class Machine final : public replication::Host {
  public:
   // Opens everything, and recovers a voter's folder. Other threads ring `bell` when they have news.
-  Machine(const config::Config& config, Incarnation incarnation, Doorbell& bell, std::function<void()> prolong_stop);
+  Machine(const config::Config& config, Incarnation incarnation, Doorbell& bell,
+          std::function<void()> prolong_stop);
   ~Machine() override;
 
   replication::Peer make_peer(const Address& clients);

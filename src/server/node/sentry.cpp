@@ -61,8 +61,7 @@ class Watch {
       if (orders_.freeze_limit == Duration{}) continue;
       frozen = has_run() ? Duration{} : frozen + kTick;
       // Asking takes time. The others may serve just because a freeze that this voter shared has ended.
-      if (frozen < orders_.freeze_limit || !can_be_spared() || has_run())
-        continue;
+      if (frozen < orders_.freeze_limit || !can_be_spared() || has_run()) continue;
       sd_pid_notify(orders_.voter, 0, "WATCHDOG=trigger");
       std::fputs("no thread of this voter runs: asking systemd to restart it\n", stderr);
       frozen = {};
@@ -101,7 +100,8 @@ class Watch {
   Witnesses witnesses_{};
 };
 
-// The kernel continues this process every tick, so a signal that stops it with its voter has no lasting effect.
+// The kernel continues this process every tick, so a signal that stops it with its voter has no lasting
+// effect.
 void refuse_to_stay_stopped() {
   std::signal(SIGCONT, [](int) {});  // A timer whose signal is ignored does not go on.
   sigevent event{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};

@@ -75,7 +75,7 @@ TEST_F(RudeClients, AnInlineRequestPastItsLimitIsPassedOver) {
 TEST_F(RudeClients, ALargeReadOfATableThatWasCutShortIsRefused) {
   const TestClient client = connect();
   client.expect(request({"PUT", "k", std::string(kMaxValueBytes, 'v')}), ":1\r\n");
-  std::filesystem::resize_file(table::writable(file), std::filesystem::file_size(file) - 1);
+  std::filesystem::resize_file(table::writable(file), 8);
   EXPECT_EQ(client.ask("READ k a b c d\n"), "-STALE damaged 0");
 }
 

@@ -131,7 +131,9 @@ class Session {
   void end_waiting_read();
   bool is_confirmed() const { return context_.table.header().confirms(received_at_); }
   Reading unconfirmed() const { return table::Viewer::stale(context_.table, table::Viewer::kUnconfirmed); }
-  bool may_await_confirmation() const { return Clock::now() < received_at_ + context_.services.config.timers.staleness; }
+  bool may_await_confirmation() const {
+    return Clock::now() < received_at_ + context_.services.config.timers.staleness;
+  }
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   // False while the node's thread may yet publish its state as of this request.
   bool has_fresh_state();

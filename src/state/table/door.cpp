@@ -17,7 +17,8 @@ Door::Door(const std::string& file, const Fd& model, const Handout& handout)
   const std::string draft = fmt::format("{}/{:x}.socket", path_of(folder), unused_number());
   sockaddr_un address{.sun_family = AF_UNIX};
   draft.copy(address.sun_path, sizeof address.sun_path - 1);
-  if (!listener_ || !folder || ::bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0)
+  if (!listener_ || !folder ||
+      ::bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0)
     fail_errno("cannot create {}", path.string());
   socket_file_ = Fd(::open(draft.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   struct stat status{};

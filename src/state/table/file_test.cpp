@@ -38,7 +38,8 @@ int in_child(const std::function<int()>& work) {
 bool comes_to_map_no_table() {
   for (const Instant end = Clock::now() + 20s; Clock::now() < end; std::this_thread::sleep_for(1ms)) {
     std::ifstream maps("/proc/self/maps");
-    if (std::string(std::istreambuf_iterator(maps), {}).find("tidecast-table") == std::string::npos) return true;
+    if (std::string(std::istreambuf_iterator(maps), {}).find("tidecast-table") == std::string::npos)
+      return true;
   }
   return false;
 }

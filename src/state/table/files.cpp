@@ -196,13 +196,15 @@ void Files::open_door(const Handout& handout) {
   replace_file([&](const Fd& draft) {
     door_ = std::make_unique<Door>(path_, draft, handout);
     // On a disk, the next start must recognise the file even after a power cut.
-    return ::write(draft.get(), &handout.label, sizeof(Label)) == sizeof(Label) && ::fdatasync(draft.get()) == 0;
+    return ::write(draft.get(), &handout.label, sizeof(Label)) == sizeof(Label) &&
+           ::fdatasync(draft.get()) == 0;
   });
 }
 
 bool Files::offers(const Handout& handout) const {
   Label found;
-  return is_named(file_, path_) && is_named(lock_, path_ + ".lock") && is_named(door_->socket_file(), socket_of(path_)) &&
+  return is_named(file_, path_) && is_named(lock_, path_ + ".lock") &&
+         is_named(door_->socket_file(), socket_of(path_)) &&
          ::pread(file_.get(), &found, sizeof found, 0) == sizeof found && found == handout.label;
 }
 

@@ -13,11 +13,12 @@ std::optional<Identity> check_path(const std::string& file, std::uint64_t size);
 // Gives back the memory of these bytes.
 void punch(const Fd& file, std::uint64_t from, std::uint64_t to);
 
-// What a node's table has in the file system: a lock against other nodes, a socket for readers, and its own file.
-// That holds a Label while the node runs, and the table itself after a clean stop.
+// What a node's table has in the file system: a lock against other nodes, a socket for readers, and its own
+// file. That holds a Label while the node runs, and the table itself after a clean stop.
 class Files {
  public:
-  // It takes the lock, and leaves the earlier table as it is. Throws if one of `size` bytes cannot replace that.
+  // It takes the lock, and leaves the earlier table as it is. Throws if one of `size` bytes cannot replace
+  // that.
   Files(std::string path, std::string group, std::uint64_t size);
 
   const std::string& path() const { return path_; }

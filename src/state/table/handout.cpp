@@ -16,7 +16,8 @@ struct Message {
 
   iovec body;
   alignas(cmsghdr) std::array<char, CMSG_SPACE((kMostPieces + 1) * sizeof(int))> control{};
-  msghdr header{.msg_iov = &body, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  msghdr header{
+      .msg_iov = &body, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
 [[noreturn]] void fail_to_ask(int cause, const std::string& file) {

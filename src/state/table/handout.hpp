@@ -1,8 +1,9 @@
 // How a node gives its table to local readers.
 //
-// The table lies in memfds, its pieces, which the node seals once it has mapped them. The kernel then lets nobody
-// write to one, map it for writing, or change its size. The table's file holds only a Label. Whoever connects to
-// the socket beside that file gets one message: the Label, a pipe that ends when the node does, and the pieces.
+// The table lies in memfds, its pieces, which the node seals once it has mapped them. The kernel then lets
+// nobody write to one, map it for writing, or change its size. The table's file holds only a Label. Whoever
+// connects to the socket beside that file gets one message: the Label, a pipe that ends when the node does,
+// and the pieces.
 #pragma once
 
 #include <filesystem>

@@ -14,11 +14,13 @@
 namespace tidecast::table {
 namespace {
 
-// For the node's answer: when a table is opened, when a read finds that its node has started again, and in later reads.
+// For the node's answer: when a table is opened, when a read finds that its node has started again, and in
+// later reads.
 constexpr Duration kOpeningPatience = 1s, kFirstPatience = 100ms, kLaterPatience = 1ms;
 
 std::mutex mapping;
-// By their files and their nodes' runs. It is never destroyed, since other threads may read while the process exits.
+// By their files and their nodes' runs. It is never destroyed, since other threads may read while the process
+// exits.
 auto& mapped() {
   static auto& tables = *new std::map<std::pair<std::string, std::uint64_t>, std::weak_ptr<MappedTable>>;
   return tables;
@@ -60,7 +62,8 @@ Label read_label(const std::filesystem::path& file) {
   return label;
 }
 
-std::shared_ptr<const MappedTable> attach(const std::filesystem::path& path, const Label& label, Duration patience, bool& is_late) {
+std::shared_ptr<const MappedTable> attach(const std::filesystem::path& path, const Label& label,
+                                          Duration patience, bool& is_late) {
   const std::string file = canonical(path);  // The socket lies beside the file, and not beside a link to it.
   const auto find = [&](std::uint64_t run) {
     std::erase_if(mapped(), [](const auto& entry) { return entry.second.expired(); });
@@ -89,10 +92,12 @@ std::shared_ptr<const MappedTable> MappedTable::open(const std::filesystem::path
   return std::make_shared<const MappedTable>(label, is_late ? Condition::silent : Condition::stopped);
 }
 
-std::shared_ptr<const MappedTable> MappedTable::reopen(const std::filesystem::path& file, std::uint64_t& awaited) {
+std::shared_ptr<const MappedTable> MappedTable::reopen(const std::filesystem::path& file,
+                                                       std::uint64_t& awaited) {
   const Label label = read_label(file);
   bool is_late = false;
-  return attach(file, label, std::exchange(awaited, label.run) == label.run ? kLaterPatience : kFirstPatience, is_late);
+  return attach(file, label, std::exchange(awaited, label.run) == label.run ? kLaterPatience : kFirstPatience,
+                is_late);
 }
 
 MappedTable::MappedTable(const Label& label)

@@ -13,15 +13,16 @@ namespace tidecast::table {
 
 // A node's table, mapped for reading. Safe to share between threads.
 //
-// Sealed memory is freed only once nobody maps it, and the node's next run needs it. So a thread sleeps until the
-// node ends, and then lets go. The view then shows an empty table that refuses reads, and those under way fail.
+// Sealed memory is freed only once nobody maps it, and the node's next run needs it. So a thread sleeps until
+// the node ends, and then lets go. The view then shows an empty table that refuses reads, and those under way
+// fail.
 class MappedTable {
  public:
-  // Readers of one table share one mapping, and so its page tables. If its node does not answer, the result has let
-  // go already. Throws std::runtime_error.
+  // Readers of one table share one mapping, and so its page tables. If its node does not answer, the result
+  // has let go already. Throws std::runtime_error.
   static std::shared_ptr<const MappedTable> open(const std::filesystem::path& file);
-  // The same for a read that has been refused, but null if the node does not answer. Only the first call for each run
-  // of the node waits for long, and `awaited` remembers that run.
+  // The same for a read that has been refused, but null if the node does not answer. Only the first call for
+  // each run of the node waits for long, and `awaited` remembers that run.
   static std::shared_ptr<const MappedTable> reopen(const std::filesystem::path& file, std::uint64_t& awaited);
 
   explicit MappedTable(Handout handout);

@@ -57,7 +57,8 @@ void Memory::make_pieces() {
   }
   addresses_.cover(pieces);
   for (const Fd& piece : pieces) {
-    if (::fcntl(piece.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0)
+    if (::fcntl(piece.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) !=
+        0)
       fail_errno("cannot seal the table");
   }
 }

@@ -26,8 +26,8 @@ class Memory {
   // A file stays, and its readers are told `stopped`.
   ~Memory();
 
-  // Moves the table into its file, for the next writer, and leaves nothing of use here, even if it throws. It calls
-  // `on_progress` every few milliseconds.
+  // Moves the table into its file, for the next writer, and leaves nothing of use here, even if it throws. It
+  // calls `on_progress` every few milliseconds.
   void keep(const std::function<void()>& on_progress = [] {});
   bool was_kept() const { return was_kept_; }
 

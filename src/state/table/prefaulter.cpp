@@ -17,7 +17,8 @@ constexpr std::size_t kMostThreads = 32;
 int populate(MutableBytes bytes, bool gathers) {
   if (gathers) {
     // The kernel makes a huge page only around a small one.
-    for (std::size_t at = 0; at < bytes.size(); at += kHugePageBytes) ::madvise(&bytes[at], kPageBytes, MADV_POPULATE_WRITE);
+    for (std::size_t at = 0; at < bytes.size(); at += kHugePageBytes)
+      ::madvise(&bytes[at], kPageBytes, MADV_POPULATE_WRITE);
     ::madvise(bytes.data(), bytes.size(), MADV_COLLAPSE);
   }
   return ::madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE);
@@ -39,7 +40,8 @@ bool Prefaulter::advance(std::uint64_t end) {
     for (std::uint64_t at = ready_ + pieces_.size() * kPieceBytes; at < horizon && pieces_.size() < threads_;
          at += kPieceBytes) {
       pieces_.push_back(std::async(std::launch::async, populate,
-                                   memory_.subspan(at, std::min(kPieceBytes, memory_.size() - at)), gathers_));
+                                   memory_.subspan(at, std::min(kPieceBytes, memory_.size() - at)),
+                                   gathers_));
     }
     if (pieces_.front().get() != 0) {
       pieces_.clear();

@@ -13,8 +13,8 @@ namespace tidecast::table {
 // It keeps no thread while nobody asks for more.
 class Prefaulter {
  public:
-  // Leaves alone what lies before `start`, a multiple of the page size. Most systems give a memfd no huge pages,
-  // unless the prefaulter `gathers` them.
+  // Leaves alone what lies before `start`, a multiple of the page size. Most systems give a memfd no huge
+  // pages, unless the prefaulter `gathers` them.
   Prefaulter(MutableBytes memory, std::uint64_t start, bool gathers = false);
 
   // Waits until the memory before `end` is there. False if the system has no room for it.

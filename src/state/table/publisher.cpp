@@ -41,7 +41,8 @@ bool Publisher::has_sound_header() const {
   const Sequence shown{header.applied};
   return storage_.has_its_fixtures() && shown >= applied_ && shown <= allowed_ &&
          header.last_discarded == last_discarded_.value && header.deadline_ns == deadline_ns_ &&
-         header.book == book_.value && header.unconfirmed_ns == unconfirmed_ns_ && header.condition == condition_;
+         header.book == book_.value && header.unconfirmed_ns == unconfirmed_ns_ &&
+         header.condition == condition_;
 }
 
 void Publisher::rewrite_header(Condition condition) {

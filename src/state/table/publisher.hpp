@@ -48,7 +48,8 @@ class Publisher {
   void serve_until(Instant deadline, Instant proven);
   // From the first call on, a read that begins at `asked` or later waits for another.
   void confirm_before(Instant asked) {
-    storage_.header().unconfirmed_ns.store(unconfirmed_ns_ = std::max<std::int64_t>(asked.time_since_epoch().count(), 1));
+    storage_.header().unconfirmed_ns.store(unconfirmed_ns_ =
+                                               std::max<std::int64_t>(asked.time_since_epoch().count(), 1));
   }
   // Any thread.
   Instant deadline() const { return Instant(Duration(deadline_ns_.load())); }

@@ -43,9 +43,7 @@ struct Reader::State {
   table::View view() const { return table->view().with(shadow); }
 
   // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
-  table::Viewer& next_viewer() {
-    return viewers[++reads % viewers.size()];
-  }
+  table::Viewer& next_viewer() { return viewers[++reads % viewers.size()]; }
 
   std::uint64_t work() const { return viewers[0].work() + viewers[1].work(); }
 
@@ -76,7 +74,8 @@ struct Reader::State {
 
   // Before each try, which takes the result for `now`. The node's own readers leave this to their sessions.
   Instant admit(const Waiting& waiting, Instant now) const {
-    const bool may_try = table->view().header().confirms(waiting.start) || shadow || await_confirmation(waiting.start);
+    const bool may_try =
+        table->view().header().confirms(waiting.start) || shadow || await_confirmation(waiting.start);
     return may_try ? now : table::Viewer::kUnconfirmed;
   }
   Instant admit(const Waiting& waiting) const { return admit(waiting, waiting.start); }
