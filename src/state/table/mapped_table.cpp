@@ -64,7 +64,11 @@ Label read_label(const std::filesystem::path& file) {
 
 std::shared_ptr<const MappedTable> attach(const std::filesystem::path& path, const Label& label,
                                           Duration patience, bool& is_late) {
-  const std::string file = canonical(path);  // The socket lies beside the file, and not beside a link to it.
+  // The socket lies beside the file, and not beside a link to it. Not canonical(), which cannot pass
+  // /proc/PID/root.
+  std::filesystem::path target = path;
+  while (is_symlink(target)) target = target.parent_path() / read_symlink(target);
+  const std::string file = target;
   const auto find = [&](std::uint64_t run) {
     std::erase_if(mapped(), [](const auto& entry) { return entry.second.expired(); });
     const std::shared_ptr<MappedTable> table = mapped()[{file, run}].lock();
