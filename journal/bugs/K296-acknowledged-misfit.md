@@ -40,6 +40,7 @@ The cluster tests' forgery had left the entry's line sum as it was, so the scrub
 An answer takes at least two round trips, which shows only where a sync takes less than one.
 
 With the wider check, a table takes 23% more than `memory` in place of 14%, and the shadow 2.9% in place of 2.6%. A patch stores one more word. An entry has one line sum fewer, so a range in its last lines may take the slower check.
+A `trading` check by ranges runs 3,022 instructions in place of 2,865, and 2,431 in place of 2,274 in a batch. It was not timed on a cluster.
 
 ## Tries and wrong guesses
 

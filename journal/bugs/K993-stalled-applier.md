@@ -16,11 +16,12 @@ At a new epoch, the node's thread waits without limit in `ApplierQueue::rest`. A
 
 ## Fix
 
-Left to try: bound that wait, give the table up, and go on voting from the log. Give the sequencer a deadline of a few election timeouts.
+Left to try: bound that wait, give the table up, and go on voting from the log. The stalled thread may wake at any time, so neither the table nor the records that it reads in the ring may be reused before then.
+A primary already steps down after `Timers::lost_sequencer`, but `SequencerQueue::stop` then waits for that thread in the same way.
 
 ## Test
 
-None yet.
+`test_a_voter_with_a_stalled_applier_enters_the_next_epoch` is expected to fail.
 
 ## Cost
 

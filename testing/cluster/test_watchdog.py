@@ -149,9 +149,9 @@ def test_a_voter_that_is_frozen_with_its_sentry_is_restarted(manager, start_lab)
 
 
 def test_a_voter_that_freezes_before_it_has_heard_another_is_restarted(manager, start_lab):
-    lab = start_lab(4)
+    lab = start_lab(4, env=manager.environment)
     lab.run("kill", "all")
-    lab.run("start", 3, env=manager.environment)
+    lab.run("start", 3)
     pid = lab.node(3)["pid"]
     eventually(lambda: "READY=1" in manager.notices[pid])
     lab.run("pause", 3)
