@@ -20,3 +20,17 @@ The period is never under `staleness`, so a small cluster's window is 4 ms. The 
 The last row was chosen for its margin.
 
 Answering all pings in one broadcast was not built. It would save the primary's sends, but the limit above is in what it receives.
+
+Standbys ping four times as often in a crowd. Without that, one that lost 80% of its frames refused 8.8% of reads. Repeating each ping whose bound was loose was tried for the refusals of an overload, and changed none of them.
+
+## Reads that wait
+
+No expiry helps the reads that begin just after a hold. With `timers.confirm_reads`, each waits for a ping that left after it began. Local readers cannot ask for one, so the node pings at every heartbeat.
+
+In a sleeping lab on three shared cores, with a heartbeat of 2 ms and no writes, 400 reads through a replica's port took 29 µs as a median. With the setting they took 6,193 µs, or three heartbeats.
+That would be 300 µs with the default timers, which were not measured. Nor were local reads, or a cluster under load.
+
+A reply could not show a write within 50 µs then, and 64 replicas would send 640,000 pings a second or more. So it is off by default.
+On the primary alone it needs no ping and breaks neither goal. It is not the default there yet, since its cost to writers that read first has not been measured.
+
+The simulator turns it on in an eighth of its runs, and checks each follower's confirmations against the true time, with no excuse for a clock's fault. The case of `test_clocks.py` that is expected to fail passes with it.

@@ -30,7 +30,7 @@ struct Timers {
   Duration lasting_handicap = 3s;
 
   // Each read waits for the answer to a question that was sent after it began, so no held clock misleads it.
-  // It is off because a read then takes some 200 us, and the primary gets a ping each heartbeat. Turn it on
+  // It is off because a read then takes some 300 us, and the primary gets a ping each heartbeat. Turn it on
   // where a hypervisor may hold a node's clock. See journal/pings.md.
   bool confirm_reads = false;
 
