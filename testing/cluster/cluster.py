@@ -90,7 +90,7 @@ class LocalReader(Client):
 
 
 class TableMemory:
-    """A running node's table, by byte or by slice. Only the node's own mapping can be written, as by a debugger."""
+    """A running node's table, by byte or by slice. It is written as by a debugger."""
 
     def __init__(self, pid):
         with open(f"/proc/{pid}/maps") as maps:

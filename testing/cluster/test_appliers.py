@@ -71,7 +71,7 @@ def test_a_voter_with_a_stalled_applier_enters_the_next_epoch(start_lab):
     def follows_a_handover():
         with stuck(applier):
             epoch = lab.info(primary := lab.primary())["epoch"]
-            eventually(lambda: lab.client().call("HANDOVER", (primary + 1) % 4))
+            eventually(lambda: lab.client().call("HANDOVER", (primary + 1) % 4) != primary)
             return comes_true(lambda: lab.info(4)["epoch"] > epoch, 3)
 
     follows = all(follows_a_handover() for _ in range(60))  # It may be stopped between two pieces of work.

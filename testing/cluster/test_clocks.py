@@ -36,7 +36,8 @@ def test_a_replica_whose_clock_was_held_notices_and_serves_nothing_stale(cluster
 
 
 @pytest.mark.parametrize("stop, confirms", [("--suspend", False), ("--hold", False), ("--hold", True)])
-def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine_stops(start_lab, stop, confirms):
+def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine_stops(
+        start_lab, stop, confirms):
     def stale_reads():
         settings = {**STEADY, "timers.probe": "600ms", "timers.confirm_reads": str(confirms).lower()}
         cluster = Cluster(start_lab(5, "--machine-faults", settings=settings))

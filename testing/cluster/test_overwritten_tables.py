@@ -44,7 +44,8 @@ def test_no_local_read_is_served_from_old_pages(cluster):
     with cluster.reader(5, "local") as reader:
         cluster.lab.converge(cluster.lab.client().call("PUTINT", "limit:7", 10))
         for path, old in copies.items():
-            with open(path, "r+b") as file, contextlib.suppress(PermissionError), mmap.mmap(file.fileno(), 0) as pages:
+            with (open(path, "r+b") as file, contextlib.suppress(PermissionError),
+                  mmap.mmap(file.fileno(), 0) as pages):
                 pages[:] = old
         assert first_served(reader, "limit:7") == int64(10)
 

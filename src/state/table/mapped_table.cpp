@@ -151,7 +151,7 @@ int MappedTable::watch_node() noexcept {
 void MappedTable::resume_in_child() noexcept {
   watcher_.reset();
   // The thread sanitizer allows no thread here. A child that has let go opens the table again when it reads.
-  if (!has_let_go_ && (kThreadSanitizer || watch_node() != 0)) let_go(view_.header().condition);
+  if (!has_let_go_ && !kThreadSanitizer && watch_node() != 0) let_go(view_.header().condition);
   try {
     shares_our_clock_ = label_.identity.clock == clock_identity();
   } catch (const std::exception&) {
