@@ -21,7 +21,7 @@ A primary already steps down after `Timers::lost_sequencer`, but `SequencerQueue
 
 ## Test
 
-`test_a_voter_with_a_stalled_applier_enters_the_next_epoch` is expected to fail.
+None yet. An idle standby followed 60 handovers while a debugger held its applier, so a test probably needs load.
 
 ## Cost
 

@@ -6,8 +6,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, Cluster, appliers
-from deployed import stuck
-from harness import NEEDS_ROOT, comes_true, eventually, open_bug, tidecast
+from harness import eventually, tidecast
 from load import Load
 
 COUNTS = appliers({"0-1": 2, 2: 1, 3: 3, 5: 4})
@@ -60,23 +59,6 @@ def test_a_table_gets_a_new_file_under_its_appliers(start_lab):
         load.await_reads()
     lab.converge()
     assert "UNSOUND" not in lab.log(5)
-
-
-@NEEDS_ROOT
-def test_a_voter_with_a_stalled_applier_enters_the_next_epoch(start_lab):
-    lab = start_lab(4, settings={**appliers({4: 1}), "4:idle": "spin"})
-    [applier] = (int(name.parent.name) for name in Path(f"/proc/{lab.node(4)['pid']}/task").glob("*/comm")
-                 if "applier" in name.read_text())
-
-    def follows_a_handover():
-        with stuck(applier):
-            epoch = lab.info(primary := lab.primary())["epoch"]
-            eventually(lambda: lab.client().call("HANDOVER", (primary + 1) % 4) != primary)
-            return comes_true(lambda: lab.info(4)["epoch"] > epoch, 3)
-
-    follows = all(follows_a_handover() for _ in range(60))  # It may be stopped between two pieces of work.
-    with open_bug("K993"):
-        assert follows
 
 
 @pytest.mark.parametrize("rounds", [("fail-overs", "cluster-restart"), ("damaged-tables", "stale-replica")])
