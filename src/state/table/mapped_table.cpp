@@ -161,10 +161,11 @@ void MappedTable::resume_in_child() noexcept {
 
 // Zeros have no deadline, and a generation that no live table has.
 void MappedTable::let_go(Condition reason) noexcept {
+  last_condition_ = reason;
+  has_let_go_ = true;
   if (addresses_.uncover({addresses_.data(), addresses_.size()}) &&
       ::mprotect(addresses_.data(), kIndexOffset, PROT_READ | PROT_WRITE) == 0)
     reinterpret_cast<Header*>(addresses_.data())->condition = reason;
-  has_let_go_ = true;
 }
 
 }  // namespace tidecast::table

@@ -34,6 +34,8 @@ class MappedTable {
   const View& view() const { return view_; }
   std::uint64_t run() const { return label_.run; }
   bool has_let_go() const { return has_let_go_; }
+  // Once it has. The view's header says so only a moment later.
+  Condition last_condition() const { return last_condition_; }
   // False if it was made before a reboot or in another time namespace, so that its deadline means nothing.
   bool shares_our_clock() const { return shares_our_clock_.load(std::memory_order_relaxed); }
   // A forked child lacks the thread, and may be on another clock than its parent.
@@ -48,6 +50,7 @@ class MappedTable {
   const Label label_;
   std::atomic<bool> shares_our_clock_;
   std::atomic<bool> has_let_go_ = false;
+  Condition last_condition_{};
   Addresses addresses_;
   View view_;
   Fd life_, stop_;

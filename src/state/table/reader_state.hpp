@@ -97,6 +97,8 @@ struct Reader::State {
   void persist(Result& reading, Waiting& waiting, Retry retry) {
     const std::uint64_t work_before = work();
     for (bool has_retried = false;; has_retried = true) {
+      if (reading.refusal == Refusal::stale && table->has_let_go())
+        reading.reason = table::name(table->last_condition());
       if (!table->shares_our_clock()) static_cast<Reading&>(reading) = kOtherClock;
       if (reading.refusal != Refusal::stale && reading.refusal != Refusal::behind) return;
       if (reading.reason == kImporting) return;
