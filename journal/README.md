@@ -65,6 +65,8 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [promotion-without-a-statement.md](promotion-without-a-statement.md) | When may a strict pair's warm site be promoted on nobody's word? |
 | [handicaps.md](handicaps.md) | How does the cluster learn that nobody can use its primary? |
 | [site-link.md](site-link.md) | How do two sites reach each other, and how fast are they? |
+| [last-call.md](last-call.md) | How does a running node keep old copies of folders from winning an election? |
+| [pings.md](pings.md) | How short can the window of a held clock be, and what does closing it cost? |
 
 ## The table and its writes
 
@@ -110,6 +112,8 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [listing-replicas.md](listing-replicas.md) | How does a recovery know of a replica that its survivor never heard of? |
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
 | [retained-log.md](retained-log.md) | How much log should a voter retain? |
+| [log-parity.md](log-parity.md) | How does a log outlast a bad block in its last batch? |
+| [held-room.md](held-room.md) | How does a voter keep room for its next checkpoint? |
 
 ## Clients and operators
 

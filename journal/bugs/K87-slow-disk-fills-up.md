@@ -1,6 +1,6 @@
 # K87: a slow standby filled its disk with one checkpoint
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
