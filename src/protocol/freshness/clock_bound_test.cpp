@@ -98,7 +98,7 @@ TEST_F(Clocks, AHoldThatLateFramesHideMisleadsOnlyAsFarAsABoundReaches) {
 TEST_F(Clocks, AStampFromBeforeThePrimaryWasHeldIsNotPlacedByALaterAnswer) {
   const Stamp before_any_bound = stamp();
   pass(1us);
-  bound.on_answer(local, stamp(), kReach);
+  bound.on_answer(local, stamp(), 100ms);  // It reaches past the hold.
   hear(10ms);
   const Stamp before = stamp();
   const Instant taken = local;

@@ -79,8 +79,12 @@ bool Memory::take_kept(const Identity& identity) {
 }
 
 void Memory::keep(const std::function<void()>& on_progress) {
-  prefaulter_.reset();
   header().withdraw(Condition::stopped);
+  if (!files_) {  // Private memory is handed to the next table as it is.
+    was_kept_ = true;
+    return;
+  }
+  prefaulter_.reset();
   files_->leave([&](const Fd& file) {
     if (::ftruncate(file.get(), addresses_.size()) != 0) return false;
     for (std::size_t index = 0; index < handout_->pieces.size(); ++index) {
