@@ -37,6 +37,8 @@ constexpr std::array kShared{"cluster.key", "passwords", "ca.pem", "host-status.
 // Only a voter's folder links to these.
 constexpr const char *kPartnerPassword = "partner.password", *kPartnerAuthority = "partner-ca.pem";
 constexpr const char* kPartnerSettings = "partner.toml";
+constexpr std::string_view kPartnersMark =
+    "# The next one is the partner's, and `configure --partner` replaces it.\n";
 constexpr const char* kSubject = "Tidecast node ";
 
 std::string read_file(const fs::path& file) {
@@ -253,14 +255,27 @@ void share_secrets(const fs::path& site, const fs::path& partner) {
   for (const char* name : {"ca.key", "ca.pem"}) write_file(site / name, read_file(partner / name));
 }
 
-// For two sites that were each configured by themselves. The first certificate stays the one that signs.
-void trust_partners_authorities(const fs::path& site, const fs::path& partner) {
+// Its ca.pem without what it took from its partner, or the two would hand an old authority back and forth.
+std::string own_authorities(const fs::path& site) {
+  constexpr std::string_view kEnd = "-----END CERTIFICATE-----\n";
   std::string text = read_file(site / "ca.pem");
+  for (std::size_t at = 0; (at = text.find(kPartnersMark, at)) != std::string::npos;) {
+    const std::size_t end = text.find(kEnd, at);
+    text.erase(at, end == std::string::npos ? kPartnersMark.size() : end + kEnd.size() - at);
+  }
+  return text;
+}
+
+// The first certificate stays the one that signs.
+void trust_partners_authorities(const fs::path& site, const fs::path& partner) {
+  std::string text = own_authorities(site);
+  if (!text.ends_with('\n')) text += '\n';
   const std::vector<std::string> known = certificates_in(text);
-  for (const std::string& certificate : certificates_in(read_file(partner / "ca.pem"))) {
-    if (std::ranges::count(known, certificate) == 0) text += "\n" + certificate;
+  for (const std::string& certificate : certificates_in(own_authorities(partner))) {
+    if (std::ranges::count(known, certificate) == 0) text.append(kPartnersMark).append(certificate);
   }
   replace_file(site / "ca.pem", text);
+  write_file(site / kPartnerAuthority, text);
 }
 
 // Only a person can tell which of two sets of users the clients have.
@@ -277,7 +292,6 @@ void tell_of_other_users(const fs::path& site, const fs::path& partner) {
 // The two sites share one password, so that either can be configured first.
 void introduce_partner(const fs::path& site, const fs::path& partner, const toml::table& settings) {
   trust_partners_authorities(site, partner);
-  write_file(site / kPartnerAuthority, read_file(partner / "ca.pem"));
   if (!fs::exists(site / kPartnerPassword)) {
     const bool is_made = fs::exists(partner / kPartnerPassword);
     const std::string password = is_made ? read_password(partner / kPartnerPassword) : random_hex();
