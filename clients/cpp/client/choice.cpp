@@ -9,7 +9,7 @@ namespace tidecast::client {
 namespace {
 
 constexpr Duration kSilence = 2s;
-// For a second opinion, which all the later servers are asked for at once.
+// For a second opinion, which all the later servers are asked for at once, while it cannot matter.
 constexpr Duration kBriefSilence = 250ms;
 
 // A node that has just started knows no book, and so not whether its site is live.
@@ -31,16 +31,33 @@ bool holds_book(const Identity& node) {
          (!site.book.empty() && (site.is_live || site.moves > 0 || site.book != node.cluster));
 }
 
-void ask_all(Dialer& dialer, std::span<const std::string> servers, std::vector<Choice>& heard) {
+// Returns those that were silent.
+std::vector<std::string> ask_all(Dialer& dialer, std::span<const std::string> servers, Duration timeout,
+                                 std::vector<Choice>& heard) {
   std::vector<std::future<Choice>> opinions;
   for (const std::string& server : servers)
-    opinions.push_back(std::async(ask, std::ref(dialer), server, kBriefSilence));
-  for (std::future<Choice>& opinion : opinions) {
+    opinions.push_back(std::async(ask, std::ref(dialer), server, timeout));
+  std::vector<std::string> silent;
+  for (std::size_t each = 0; each < servers.size(); ++each) {
     try {
-      heard.push_back(opinion.get());
+      heard.push_back(opinions[each].get());
+    } catch (const ConnectionLost&) {
+      silent.push_back(servers[each]);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it has no say.
     }
   }
+  return silent;
+}
+
+// Those that are slow may only be far away, so they get as long as the first unless its book wins anyway.
+void ask_the_rest(Dialer& dialer, std::span<const std::string> servers, const std::string& book,
+                  std::vector<Choice>& heard) {
+  const std::vector<std::string> silent = ask_all(dialer, servers, kBriefSilence, heard);
+  std::ptrdiff_t lead = 0;
+  for (const Choice& node : heard) {
+    if (holds_book(node.identity)) lead += node.identity.site.book == book ? 1 : -1;
+  }
+  if (lead <= std::ssize(silent)) ask_all(dialer, silent, kSilence, heard);
 }
 
 // Those that do not serve count too, or one drill would win during any outage.
@@ -92,7 +109,8 @@ Choice choose_server(const std::vector<std::string>& servers, const Access& acce
     }
   }
   if (choice.identity.is_serving)
-    ask_all(dialer, {std::ranges::find(servers, choice.server) + 1, servers.end()}, heard);
+    ask_the_rest(dialer, {std::ranges::find(servers, choice.server) + 1, servers.end()},
+                 choice.identity.site.book, heard);
   if (!choice.server.empty()) return agree(choice, std::move(heard), site);
   if (!choice.refusals.empty()) throw Rejected(choice.refusals.front());
   throw ConnectionLost(fmt::format("no server answers: {}", loss));
