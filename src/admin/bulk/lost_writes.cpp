@@ -40,6 +40,11 @@ std::filesystem::path folder_with_lost_writes(const std::map<NodeId, std::filesy
     const auto knows_successor = [&](const Voter& other) {
       return other.survivor.newest.at(voter.node) > own.tenures.at(voter.node);
     };
+    // A copy that has since served as another voter says so.
+    const auto is_original = [&](const Voter& other) {
+      return own.folder_id != 0 && own.folder_id == other.survivor.folder_id &&
+             !(own.voter && other.survivor.voter);
+    };
     if (own.site.bond != log::Bond::yielded && own.site.moves > 0 && own.site.kept >= kept)
       fail("{} has a promotion after write {}: give the old site's folders", voter.folder.string(),
            kept.value);
@@ -48,6 +53,8 @@ std::filesystem::path folder_with_lost_writes(const std::map<NodeId, std::filesy
           voter.node);
     } else if (!counted.empty() && own.cluster != counted.front().survivor.cluster) {
       fail("{} and {} are of different clusters", counted.front().folder.string(), voter.folder.string());
+    } else if (!own.accounts_for(voter.node) || std::ranges::any_of(counted, is_original)) {
+      say("{} does not count, since it is not voter {}'s own folder.\n", voter.folder.string(), voter.node);
     } else {
       counted.push_back(voter);
     }

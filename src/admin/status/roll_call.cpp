@@ -29,8 +29,9 @@ void RollCall::expect_ours(const std::string& name, ClusterId cluster) {
     fail("{} is of cluster {}, and this recovery of {}", name, to_string(cluster), to_string(cluster_));
 }
 
-void RollCall::add_seen(NodeId node, Held held, Tenure tenure) {
-  if (node < kVoters && held == Held{}) {
+void RollCall::add_seen(NodeId node, Held held, Tenure tenure, bool is_own) {
+  found_[node] = std::max(found_[node], held);
+  if (node < kVoters && (held == Held{} || !is_own)) {
     blank_.insert(node);
   } else {
     add(node, held, tenure);
@@ -39,8 +40,7 @@ void RollCall::add_seen(NodeId node, Held held, Tenure tenure) {
 
 void RollCall::add_folder(NodeId voter, const Folder& folder) {
   expect_ours(fmt::format("node {}", voter), folder.cluster);
-  found_[voter] = std::max(found_[voter], folder.held);
-  add_seen(voter, folder.is_voters_own ? folder.held : Held{}, folder.tenure);
+  add_seen(voter, folder.held, folder.tenure, folder.is_voters_own);
 }
 
 void RollCall::add_archive_or_backup(const std::string& path, ClusterId cluster, Held held) {
@@ -54,7 +54,7 @@ void RollCall::add_running(const Survey& survey) {
     fail("the cluster has a primary, at {}, so it needs no recovery", survey.primary_address);
   for (const NodeStatus& node : survey.nodes) {
     expected_.insert(node.node);
-    if (node.tells_what_it_holds()) add_seen(node.node, node.held, node.tenure);
+    if (node.tells_what_it_holds()) add_seen(node.node, node.held, node.tenure, !node.has_others_folder);
   }
 }
 

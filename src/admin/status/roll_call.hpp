@@ -38,7 +38,7 @@ class RollCall {
   void add(NodeId node, Held held, Tenure tenure);
   void expect_ours(const std::string& name, ClusterId cluster);
   void expect_all_accounted_for() const;
-  void add_seen(NodeId node, Held held, Tenure tenure);
+  void add_seen(NodeId node, Held held, Tenure tenure, bool is_own);
 
   ClusterId cluster_;
   Held held_;

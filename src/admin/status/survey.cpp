@@ -50,6 +50,7 @@ NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool ha
           .applied_seq = fields.number("applied_seq"),
           .held = {{fields.number("held_epoch")}, {fields.number("held_seq")}},
           .tenure = static_cast<Tenure>(fields.number("tenure")),
+          .has_others_folder = fields.number("others_folder") != 0,
           .lag_writes = fields.number("lag_writes"),
           .gaps = fields.number("gaps"),
           .ring_drops = fields.number("ring_drops"),

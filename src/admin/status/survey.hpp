@@ -23,6 +23,7 @@ struct NodeStatus {
   std::uint64_t applied_seq = 0;
   Held held;
   Tenure tenure = 0;
+  bool has_others_folder = false;
   std::uint64_t lag_writes = 0;
   std::uint64_t gaps = 0;
   std::uint64_t ring_drops = 0;

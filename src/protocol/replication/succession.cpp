@@ -18,11 +18,13 @@ Succession::Succession(NodeId node, const log::Promise& promise, Host& host)
       synced_(promise.newest),
       own_(node < kVoters && promise.founded ? held_[node] : kNewcomer),
       retired_unix_ns_(promise.retired_unix_ns),
-      born_unix_ns_(promise.born_unix_ns) {
+      born_unix_ns_(promise.born_unix_ns),
+      served_as_(promise.voter) {
   if (node < kVoters) learn(node, own_);
 }
 
 void Succession::stamp(log::Promise& promise) const {
+  promise.voter = served_as_;
   promise.held = held_;
   promise.newest = newest_;
   promise.retired_unix_ns = retired_unix_ns_;

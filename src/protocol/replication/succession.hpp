@@ -31,6 +31,11 @@ class Succession {
   const Tenures& synced() const { return synced_; }
   std::array<std::int64_t, kVoters> retired_ns_ago() const;
   bool is_replaced() const { return node_ < kVoters && (own_ < newest_[node_] || is_retired()); }
+  // The folder last served as another voter. It becomes this one's once it has every acknowledged write.
+  bool has_others_folder() const { return served_as_.value_or(node_) != node_; }
+  void on_current() {
+    if (served_as_) served_as_ = node_;
+  }
   void stamp(log::Promise& promise) const;
   void on_synced(const log::Promise& promise) {
     synced_ = promise.newest;
@@ -78,6 +83,7 @@ class Succession {
   // As in log::Promise. Only ages cross the network, so the hosts' dates need not agree.
   std::array<std::int64_t, kVoters> retired_unix_ns_;
   std::int64_t born_unix_ns_;
+  std::optional<NodeId> served_as_;
   bool is_pardon_unsynced_ = false;
   std::optional<Incarnation> seated_;
   // The other voters whose beacons have named that incarnation, and those that also repeated its tenure.

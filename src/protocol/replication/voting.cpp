@@ -112,6 +112,7 @@ std::optional<election::Victory> Voting::poll(Instant now, Lead lead) {
   if (log().is_seated()) {
     if (context_.succession.is_witnessed()) elector_.on_joined();
     membership_.on_joined();
+    if (now < context_.serves_until) context_.succession.on_current();
   }
   const bool is_open = lead != Lead::none && log().is_epoch_open() && log().end().epoch == epoch();
   retirement_.poll(now, is_open ? std::optional(epoch()) : std::nullopt);
@@ -164,7 +165,7 @@ void Voting::save_promise() {
   if (due == saved_ && (is_saving || !has_new_replicas())) return;
   due = saved_ = promise();
   due.replicas = saved_replicas_ = health_.replicas();
-  due.voter = context_.settings.node;
+  due.voter = due.voter.value_or(context_.settings.node);
   context_.log.save(due);
 }
 

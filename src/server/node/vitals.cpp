@@ -216,6 +216,7 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
          {"lossy_from_b", lossy_sender(entry.report, 1)},
          {"held_seq", entry.report.held.sequence.value},
          {"held_epoch", entry.report.held.epoch.value},
+         {"others_folder", entry.report.others_folder},
          {"tenure", entry.report.tenure},
          {"lag_writes", entry.lag_writes},
          {"repair_requests_received", entry.repair_requests},
