@@ -99,18 +99,43 @@ def test_it_starts_over_a_round_trip_of_300_ms(start_lab, files, tmp_path, store
 
 
 @NEEDS_ROOT
-def test_a_new_archive_waits_for_a_live_node_that_has_just_started(start_sites, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("node", [5, 4], ids=["replica", "voter"])
+def test_a_new_archive_waits_for_a_live_node_that_has_just_started(start_sites, tmp_path, node):  # noqa: F811
     live, warm, _ = start_sites()
     archive, backup = tmp_path / "archive", tmp_path / "backup"
     warm.converge(put_at_both(live, "k"))
     tidecast("backup", backup, "--server", live.address(live.primary()))
     live.run("stop", "voters")
     for step in ("kill", "wipe", "start"):
-        live.run(step, 5)
-    eventually(lambda: live.info(5))
-    with Archiver(live, archive, others=[warm.address(5)]) as archiver:
+        live.run(step, node)
+    eventually(lambda: live.info(node))
+    with Archiver(live, archive, server=node, others=[warm.address(5)]) as archiver:
         with pytest.raises(subprocess.TimeoutExpired):
             archiver.process.wait(1)
         live.run("start", "voters")
         archiver.reach(put_at_both(live, "k", "later"))
     assert "later" in tidecast("changes", "--log", archive, "--backup", backup).stdout
+
+
+def test_a_new_archive_passes_over_a_primary_cut_off_under_load(start_lab, tmp_path):
+    def fill():
+        with lab.client() as client:
+            return client.pipeline(("PUT", "filler", os.urandom(100_000)) for _ in range(20))[-1]
+
+    def outrun(number):
+        others = set(range(5)) - {old}
+        eventually(lambda: fill() and all(lab.info(v)["oldest_logged_seq"] > number for v in others), 120)
+
+    lab = start_lab(5, settings={**STEADY, **SMALL_LOG, "storage.largest_share": 0})
+    lab.converge(early := lab.client().call("PUT", "k", "early"))
+    writers = [lab.client(old := lab.primary()) for _ in range(10)]
+    lab.run("partition", old)
+    for n in range(3000):
+        writers[n % 10].send("PUT", "k", n)
+    eventually(lambda: lab.primary() != old)
+    outrun(early + 100)
+    with Archiver(lab, tmp_path / "archive", "--gap-after", "10s", server=lab.primary()) as archiver:
+        archiver.reach(1)
+        outrun(lab.client().call("PUT", "k", "made after the archiver began"))
+        archiver.reach(lab.client().call("PUT", "k", "last"))
+    assert "gap:" not in tidecast("inspect", tmp_path / "archive", check=False).stdout

@@ -45,7 +45,7 @@ std::optional<ArchiveSource> reach(Tries& tries, const Servers& servers, const L
 // while a server cannot yet tell its site. Throws if one cannot be asked.
 bool is_site_settled(Tries& tries, const client::Choice& choice, Contacts& contacts) {
   for (const client::Roster::Node& node : contacts->roster().nodes()) {
-    if (node.is_voter) continue;
+    if (node.is_voter && node.cluster == choice.identity.cluster) continue;
     if (std::ranges::count(choice.starting, node.server) > 0) {
       tries.trouble = fmt::format("{} does not yet know whether its site is live", node.server);
       return false;

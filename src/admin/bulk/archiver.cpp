@@ -181,6 +181,7 @@ void run_archive(const ArchiveOptions& options) {
                      .follow = true,
                      .after = store.writer().resumes_after(),
                      .cluster = id,
+                     .gives_lost_writes = true,
                      .endures = true,
                      .waits_for_the_rest = options.gap_after};
     if (first == Sequence{} && !options.from) tail.latest_start = Sequence{UINT64_MAX};

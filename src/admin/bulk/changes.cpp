@@ -120,6 +120,7 @@ class Printer {
   }
 
  private:
+  enum class Timing { early, within, late };
   struct PastTheEnd {};
   struct IdleAtTheEnd {};
   struct FarEnough {};
@@ -198,11 +199,11 @@ class Printer {
     print_last_restores();
     if (reached_ >= style_.until) return;
     stored_->expect_no_lost_end();
-    if (at_until_time_) stored_->expect_to_prove_time(*at_until_time_);
-    const auto latest = std::max(options_.from_unix_us, options_.until_unix_us);
-    if (latest && (!stored_->last() || stored_->last()->unix_ns / 1000 < *latest))
+    if (options_.until_unix_us) stored_->expect_to_prove_time(at_until_time_);
+    if (options_.from_unix_us &&
+        (!stored_->last() || stored_->last()->unix_ns / 1000 < *options_.from_unix_us))
       fail("{}, before that time, so it may lack later writes", stored_->describe_end());
-    if (stored_->voter() && !options_.is_newest_log && !options_.until) {
+    if (stored_->voter() && !options_.lists_lost_writes && !options_.until) {
       say("warning: {}, and other voters may hold later acknowledged writes. After a promotion, `tidecast "
           "site "
           "lost` lists all that were lost.\n",
@@ -227,6 +228,7 @@ class Printer {
                      .until = style_.until,
                      .follow = options_.follow,
                      .cluster = book_ ? book_->cluster : ClusterId{},
+                     .gives_lost_writes = options_.lists_lost_writes,
                      .on_voter = [&](Epoch epoch) { newest_ = std::max(newest_, epoch); }};
     std::optional<std::int64_t> whole_before = read_tail(tail);
     // An idle cluster logs no record past --until-time, so the primary is asked until its clock has passed
@@ -287,7 +289,7 @@ class Printer {
       }
     };
     for (Sequence next = from;; next = gap->oldest) try {
-        tail_log(*contacts_, {.from = next, .cluster = cluster}, look);
+        tail_log(*contacts_, {.from = next, .cluster = cluster, .gives_lost_writes = true}, look);
         break;
       } catch (const Trimmed& trimmed) {
         if (trimmed.oldest <= next) throw;
@@ -297,24 +299,30 @@ class Printer {
   } catch (const FarEnough&) {  // NOLINT(bugprone-empty-catch)
   }
 
-  void check_time(const log::RecordHeader& header) {
+  // Only a write begins or ends the range. See log::reaches_time().
+  Timing check_time(const log::RecordHeader& header) {
+    const bool is_write = header.kind == log::RecordKind::writes;
+    if (!is_write && book_ && header.last() < book_->point.sequence) return Timing::early;
     const std::int64_t unix_us = header.unix_ns / 1000;
     const bool is_first = !std::exchange(has_seen_record_, true);
     const bool is_backed_up = book_ && header.previous < book_->point.sequence;
-    const bool is_oldest = (is_first || is_backed_up) && !options_.from;
+    const bool is_oldest =
+        (is_first || is_backed_up) && !options_.from && (is_write || book_ || !is_start_sure_);
     if (is_oldest && options_.from_unix_us && unix_us >= *options_.from_unix_us &&
         (header.first() > Sequence{1} || (is_backed_up && header.count > 0))) {
       fail("the oldest write to be had, {} at {}, is after --from-time: give --from to start there",
            header.first().value, format_time(header.unix_ns));
     }
-    has_begun_ |= !options_.from_unix_us || unix_us >= *options_.from_unix_us;
-    if (has_begun_) expect_sure_start(header.first());
+    const bool is_early = !has_begun_ && unix_us < options_.from_unix_us;
+    has_begun_ |= is_write && !is_early;
+    if (!is_early) expect_sure_start(header.first());
     is_start_sure_ |= log::vouches_for_earlier(header);
-    if (!options_.until_unix_us || unix_us < *options_.until_unix_us) return;
-    if (!at_until_time_) at_until_time_ = header;
-    if (unix_us == *options_.until_unix_us) return;
+    const std::int64_t until_us = options_.until_unix_us.value_or(INT64_MAX);
+    if (is_write && unix_us >= until_us && !at_until_time_) at_until_time_ = header;
+    if (unix_us <= until_us) return is_early ? Timing::early : Timing::within;
     if (is_backed_up || (book_ && is_first && header.previous > Sequence{})) fail_at_late_backup();
-    if (stored_) stored_->expect_to_prove_time(*at_until_time_);
+    if (!is_write) return Timing::late;
+    if (stored_) stored_->expect_to_prove_time(at_until_time_);
     throw PastTheEnd{};
   }
 
@@ -355,14 +363,17 @@ class Printer {
   }
 
   void print(const log::Record& record) {
-    check_time(record.header);
+    const Timing timing = check_time(record.header);
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
     check_commit(record.header);
     if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
     if (book_) style_.left_out = book_->prepare(record);
     if (book_) style_.before = book_->table.get();
-    if (has_begun_) append_change_lines(text_, record, style_);
+    if (timing == Timing::early) late_lines_.clear();
+    if (timing == Timing::within) text_ += std::exchange(late_lines_, {});
+    if (timing != Timing::early)
+      append_change_lines(timing == Timing::late ? late_lines_ : text_, record, style_);
     if (book_) book_->apply(record);
     reached_ = std::max(reached_, record.header.last());
   }
@@ -380,6 +391,7 @@ class Printer {
   std::optional<log::RecordHeader> at_until_time_;  // The first that is stamped then or later.
   Buffer restores_;                                 // Those that wait for the next record.
   std::string text_;
+  std::string late_lines_;  // They are in the range only if an earlier time follows.
   bool has_seen_record_ = false;
   bool has_begun_ = false;
   bool is_start_sure_ = false;  // No write that was passed over is stamped at --from-time or later.

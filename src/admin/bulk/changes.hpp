@@ -16,11 +16,11 @@ struct ChangesOptions {
   std::filesystem::path backup;  // The state to start from, for showing whole values.
   std::optional<Sequence> from;  // Default: the write after the backup, or else the oldest that is kept.
   std::optional<Sequence> until;
-  // Clocks can go back, so each of these acts once, at the first record that passes it.
+  // Clocks can go back, so each of these acts once, at the first write that passes it.
   std::optional<std::int64_t> from_unix_us, until_unix_us;
   bool follow = false;
   bool shows_uncommitted = false;  // The end of a voter's log, which is otherwise refused.
-  bool is_newest_log = false;      // That voter's folder is known to hold every acknowledged write.
+  bool lists_lost_writes = false;  // The log is known to be an old site's whole one, after a promotion.
   KeyFilter filter;
   bool as_json = false;
   Marker marker;

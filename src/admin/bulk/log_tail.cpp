@@ -15,6 +15,7 @@ using Cause = client::FeedBroken::Cause;
 constexpr Duration kElectionWait = 2s;
 constexpr Duration kPatience = 30s;  // While no voter gives the next write.
 constexpr Duration kTurn = 250ms;
+constexpr Duration kBetweenLooks = 1s;  // At the site's role.
 // Keeps a voter's disk busy while the last reply is stored or printed.
 constexpr std::size_t kInFlight = 16;
 
@@ -26,12 +27,12 @@ struct End {
 
 // A node calls itself primary before it knows all that was acknowledged, and after it has been deposed. Only
 // one that is neither answers LASTONCE, and only once all that it had logged is acknowledged.
-std::optional<End> ask_for_end(client::Connection& primary) {
+std::optional<End> ask_for_end(client::Connection& primary, bool may_have_yielded) {
   primary.set_timeout(kPatience / 3);
   const client::Fields first = primary.info();
   const End end{{primary.info().number("newest_logged_seq")},
                 static_cast<std::int64_t>(first.number("unix_us"))};
-  if (first.text("site_role") == "yielded") return end;  // Its log has ended for good.
+  if (may_have_yielded && first.text("site_role") == "yielded") return end;  // Its log has ended for good.
   try {
     primary.call({"LASTONCE", "changes"});
   } catch (const client::Rejected& refusal) {
@@ -43,13 +44,13 @@ std::optional<End> ask_for_end(client::Connection& primary) {
 }
 
 // Empty if there is no primary, or the newest writes may be at another site.
-std::optional<End> find_end(Contacts& contacts) {
+std::optional<End> find_end(Contacts& contacts, bool may_have_yielded) {
   for (const Instant limit = Clock::now() + kPatience; Clock::now() < limit;
        std::this_thread::sleep_for(20ms)) {
     std::optional<client::Connection> primary;
     try {
       primary.emplace(contacts->connect_to_primary(Clock::now() + kElectionWait));
-      if (const std::optional<End> end = ask_for_end(*primary)) return end;
+      if (const std::optional<End> end = ask_for_end(*primary, may_have_yielded)) return end;
       if (!primary->info().text("site_closed").empty()) break;
     } catch (const client::ConnectionLost&) {
       if (!primary) break;
@@ -87,7 +88,8 @@ class Tail {
   }
 
   std::optional<std::int64_t> run() {
-    const std::optional<End> end = options_.follow ? std::nullopt : find_end(contacts_);
+    const std::optional<End> end =
+        options_.follow ? std::nullopt : find_end(contacts_, options_.gives_lost_writes);
     learn_book();
     start_after(next_ - 1);
     for (Instant served = Clock::now(); next_ <= options_.until;) {
@@ -98,6 +100,12 @@ class Tail {
       if (end && end->sequence.next() < before && !last_)
         fail("the log ends at write {}, before write {}", end->sequence.value, before.value);
       if (end && was_served && next_ > end->sequence) return end->unix_us;
+      if (yield_ && next_ > yield_->last_to_give) {
+        fail(
+            "this site has yielded, so the writes after {} are at the promoted site. `tidecast site lost` "
+            "lists those that this one had made",
+            yield_->kept.value);
+      }
       if (!options_.follow && !end && next_ == before &&
           (was_served || Clock::now() > served + kElectionWait))
         return std::nullopt;
@@ -111,6 +119,24 @@ class Tail {
   }
 
  private:
+  struct Yield {
+    Sequence kept, last_to_give;
+  };
+
+  // A site that has yielded still answers its feed, just as an idle one does.
+  void look_for_yield() try {
+    if (!contacts_->roster().has_two_sites() || Clock::now() < next_look_) return;
+    next_look_ = Clock::now() + kBetweenLooks;
+    if (!watched_ || watched_->server() != feed_->server())
+      watched_.emplace(contacts_->connect(feed_->server()));
+    const client::Fields info = watched_->info();
+    if (info.text("site_role") != "yielded") return;
+    const Sequence kept{info.number("site_kept_seq")}, end{info.number("newest_logged_seq")};
+    yield_ = {kept, options_.gives_lost_writes ? end : std::min(kept, end)};
+  } catch (const Error&) {
+    watched_.reset();
+  }
+
   void start_after(Sequence sequence) {
     client::FeedOptions feed{.raw = true, .in_flight = kInFlight};
     if (options_.endures && !may_start_later()) feed.waits_for_the_rest = options_.waits_for_the_rest;
@@ -129,9 +155,13 @@ class Tail {
   bool read() {
     const bool was_starting = may_start_later();
     const std::optional<Bytes> records = ask();
-    if (records) options_.on_voter(feed_->epoch());
+    if (records) {
+      options_.on_voter(feed_->epoch());
+      look_for_yield();
+    }
     fresh_.clear();
     for (Bytes rest = records.value_or(Bytes{}); const auto record = log::take_intact_record(rest);) {
+      if (yield_ && record->header.last() > yield_->last_to_give) break;
       if (is_new(record->header)) add(*record);
     }
     take_(fresh_);
@@ -193,6 +223,9 @@ class Tail {
   std::optional<client::Feed> feed_;
   Buffer fresh_;
   bool was_served_ = false;
+  std::optional<client::Connection> watched_;
+  Instant next_look_ = Instant::min();
+  std::optional<Yield> yield_;
 };
 
 }  // namespace
@@ -208,19 +241,22 @@ Sequence oldest_logged(Contacts& contacts) {
   } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): reading the log reports that.
   }
   struct Log {
-    Sequence first, last;
+    Sequence first, last, acknowledged;
     bool is_empty() const { return first > last; }
   };
   std::vector<Log> logs;
   for (const client::Fields& voter : contacts.ask_voters())
-    logs.push_back({{voter.number("oldest_logged_seq")}, {voter.number("newest_logged_seq")}});
+    logs.push_back({{voter.number("oldest_logged_seq")},
+                    {voter.number("newest_logged_seq")},
+                    {voter.number("applied_seq")}});
   if (logs.empty()) fail("no voter answers");
   if (!std::ranges::all_of(logs, &Log::is_empty)) std::erase_if(logs, std::mem_fn(&Log::is_empty));
-  // The log of a voter that is cut off may end before the others begin.
-  std::ranges::sort(logs, std::greater{}, &Log::last);
+  // The log of a voter that is cut off may end before the others begin. A deposed primary's goes on with
+  // numbers that the next one has used again.
+  std::ranges::sort(logs, std::greater{}, &Log::acknowledged);
   Sequence oldest = logs.front().first;
   for (const Log& each : logs) {
-    if (each.last.next() >= oldest) oldest = std::min(oldest, each.first);
+    if (each.acknowledged.next() >= oldest) oldest = std::min(oldest, each.first);
   }
   return oldest;
 }

@@ -15,6 +15,9 @@ struct TailOptions {
   // A record that was given earlier. The first one given now must follow it, and `from` is ignored.
   std::optional<log::RecordHeader> after;
   ClusterId cluster;  // Other clusters' voters are passed over. Default: the primary's.
+  // At a site that has yielded, it also gives the writes that the promotion lost, and takes their end for the
+  // newest. Otherwise it throws before them. To follow such a site past its end always throws.
+  bool gives_lost_writes = false;
   // Waits through outages and refused logins, and says why on standard error.
   bool endures = false;
   // Once three voters lack the next write, how long such a tail waits for others that are down or refuse.

@@ -14,7 +14,7 @@ std::optional<std::string> for_each_record(const ChangesOptions& source, Sequenc
     if (record.header.last() > kept) visit(record);
     return true;
   };
-  TailOptions tail{.from = kept.next()};
+  TailOptions tail{.from = kept.next(), .gives_lost_writes = true};
   if (!source.log.empty()) {
     disk::StoredLog stored(source.log);
     stored.for_each_record(kept, take);

@@ -166,7 +166,8 @@ bulk::ChangesOptions lost_at_site(const ServerOptions& server) {
         "their folders with --survivor, and the number that the first `site promote` printed with --kept");
   }
   say("The other site kept the writes up to {}. These came after it:\n", kept.value);
-  return {.servers = server.servers(), .access = server.access(), .from = kept.next()};
+  return {
+      .servers = server.servers(), .access = server.access(), .from = kept.next(), .lists_lost_writes = true};
 }
 
 bulk::ChangesOptions lost_in_folders(const CLI::Option& survivors, Sequence kept) {
@@ -180,7 +181,7 @@ bulk::ChangesOptions lost_in_folders(const CLI::Option& survivors, Sequence kept
   }
   const std::filesystem::path folder = bulk::folder_with_lost_writes(folders, kept);
   say("These came after write {}, by {}:\n", kept.value, folder.string());
-  return {.log = folder, .from = kept.next(), .shows_uncommitted = true, .is_newest_log = true};
+  return {.log = folder, .from = kept.next(), .shows_uncommitted = true, .lists_lost_writes = true};
 }
 
 // No write that its client may have sent again is listed as if it were known to be lost.

@@ -157,16 +157,11 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& b
   std::optional<log::RecordHeader> reached;
   log.for_each_record(backup.sequence, [&](const log::Record& record) {
     // Times are shown in microseconds.
-    if (!reached && record.header.unix_ns / 1000 >= unix_ns / 1000) reached = record.header;
+    if (!reached && log::reaches_time(record.header, unix_ns / 1000 * 1000)) reached = record.header;
     if (record.header.unix_ns <= unix_ns) last = record.header.last();
-    return record.header.unix_ns <= unix_ns;
+    return !log::reaches_time(record.header, unix_ns + 1);
   });
-  if (!reached) {
-    log.expect_no_lost_end();
-    fail("{}, before that time, so it may lack later writes: to keep all that it has, leave out --until-time",
-         log.describe_end());
-  }
-  log.expect_to_prove_time(*reached);
+  log.expect_to_prove_time(reached);
   if (!last || backup.latest_unix_ns > unix_ns || log.reaches_time_by(unix_ns + 1, backup.sequence))
     fail("the backup may hold writes from after that time: use an older backup");
   return *last;
@@ -339,7 +334,8 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
   const ClusterId origin = read_survivor(contents).cluster;
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
-  promise.save({.epoch = opening.header.epoch, .founded = true, .origin = origin});
+  promise.save(
+      {.epoch = opening.header.epoch, .founded = true, .voter = contents.promise.voter, .origin = origin});
   Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
   rebuilt.log_end = reached_end(contents.log.torn);
   rebuilt.site = end.site;

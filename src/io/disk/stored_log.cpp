@@ -189,7 +189,7 @@ bool StoredLog::reaches_time_by(std::int64_t unix_ns, Sequence last) try {
   bool is_in_retained = false;
   const auto look = [&](const log::Record& record) {
     if (record.header.previous >= last) return false;
-    is_in_retained = record.header.unix_ns >= unix_ns && !log::is_restore(record);
+    is_in_retained = log::reaches_time(record.header, unix_ns);
     return !is_in_retained && record.header.last() < last;
   };
   if (last.next() < first() && oldest() <= last)
@@ -199,8 +199,15 @@ bool StoredLog::reaches_time_by(std::int64_t unix_ns, Sequence last) try {
   return false;  // Whoever needs that part fails there.
 }
 
-void StoredLog::expect_to_prove_time(const log::RecordHeader& header) {
-  if (voter_ && header.first() > last_committed(*voter_)) {
+void StoredLog::expect_to_prove_time(const std::optional<log::RecordHeader>& header) {
+  if (!header) {
+    expect_no_lost_end();
+    fail(
+        "{}, and its writes end before that time, so it may lack later writes: to take all that it has, "
+        "leave out --until-time",
+        describe_end());
+  }
+  if (voter_ && header->first() > last_committed(*voter_)) {
     fail(
         "{}, and does not show that what it has from after that time was committed, so it may lack earlier "
         "writes: to keep all that it has, leave out --until-time",

@@ -57,12 +57,12 @@ class StoredLog {
 
   // As log::find_time().
   std::optional<Sequence> find_time(std::int64_t unix_ns);
-  // Whether it has a record up to write `last` that is stamped then or later. A backup from before version 6
+  // Whether it has a write up to `last` that is stamped then or later. A backup from before version 6
   // knows only its last write's time, so only this shows that it holds a later one.
   bool reaches_time_by(std::int64_t unix_ns, Sequence last);
-  // Throws unless this record shows that the log has every write that was stamped before it. A primary that
-  // was frozen may stamp one long after the others have gone on without it.
-  void expect_to_prove_time(const log::RecordHeader& header);
+  // Takes the first record that reaches some time, if any does. Throws unless it shows that the log has every
+  // earlier write. A primary that was frozen may stamp one long after the others have gone on without it.
+  void expect_to_prove_time(const std::optional<log::RecordHeader>& header);
   // Of the writes from that one on.
   Doubts doubts(Sequence from);
 

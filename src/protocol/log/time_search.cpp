@@ -47,7 +47,8 @@ Found search(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go
           (ClockStretch::of(header) != reached || header.unix_ns >= unix_ns))
         is_sure = false;
       if (is_restore(*record)) continue;
-      if (header.unix_ns >= unix_ns) return is_sure ? Found{found, found} : Found{.in_part = header.previous};
+      if (reaches_time(header, unix_ns)) return {is_sure ? found : std::nullopt, header.previous};
+      if (header.unix_ns >= unix_ns) continue;
       is_sure |= vouches_for_earlier(header);
       found = header.last();
       in_a_row = ClockStretch::of(header) == reached ? in_a_row + 1 : 1;
