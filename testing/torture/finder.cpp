@@ -4,7 +4,7 @@
 #include <tidecast/reader.hpp>
 
 #include "groups/page_end.hpp"
-#include "torture/replay.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::torture {
 namespace {
@@ -15,6 +15,7 @@ constexpr std::string_view kByRun = "?:*", kByNumber = "*:?";
 
 struct Question {
   std::string pattern, part, from;
+  std::uint64_t page = 0;  // The number that goes with `from`.
 };
 
 struct Page {
@@ -35,22 +36,24 @@ class Finder {
   void find() {
     const std::string name = key_name(
         run_.name, random_.chance(0.5) ? random_.below(kFirstSession) : kFirstRecord + random_.below(8));
-    const Question question = random_.chance(0.3)
-                                  ? Question{std::string(kByRun), run_.name, random_.chance(0.9) ? name : ""}
-                                  : Question{std::string(kByNumber), name.substr(run_.name.size() + 1)};
+    Question question = random_.chance(0.3)
+                            ? Question{std::string(kByRun), run_.name, random_.chance(0.9) ? name : ""}
+                            : Question{std::string(kByNumber), name.substr(run_.name.size() + 1)};
+    const std::uint16_t node = next_node();
     Operation read{{.kind = Kind::read,
-                    .node = next_node(),
+                    .node = node,
                     .local = static_cast<std::uint16_t>(!readers_.empty() && random_.chance(0.5)),
                     .detail = Facts::kGroupPage,
                     .after = random_.chance(0.5) ? run_.acknowledged.load() : 0,
                     .sent = lane_.open()}};
+    if (!question.from.empty()) question.page = std::max(read.after, last_discarded_);
     if (const auto page = read.local != 0 ? fetch_locally(read, question) : fetch_over_resp(read, question)) {
       read.done = Clock::now();
-      check_refusals(read.node, *page);
       const auto end = page->has_more ? keys_.upper_bound(page->members.back().first) : keys_.end();
       question.pattern == kByRun ? record(std::move(read), *page, {keys_.upper_bound(question.from), end})
                                  : record(std::move(read), *page, keys_.equal_range(name));
     }
+    check_refusals(node);
     lane_.settle();
   }
 
@@ -66,8 +69,8 @@ class Finder {
   std::optional<Page> fetch_locally(const Facts& read, const Question& question) {
     const GroupPage found =
         readers_[read.node].find(question.pattern, {question.part},
-                                 groups::PageEnd{question.from, read.after}.to_cursor(), read.after);
-    if (found.reason == "bad_cursor" && !question.from.empty()) return note_refusal(read);
+                                 groups::PageEnd{question.from, question.page}.to_cursor(), read.after);
+    if (found.reason == "bad_cursor" && !question.from.empty()) return note_refusal(read, question);
     if (found.refusal == Refusal::invalid) complain(fmt::format("a find was refused as {}", found.reason));
     if (!found) return std::nullopt;
     Page page{found.sequence, !found.cursor.empty()};
@@ -82,12 +85,13 @@ class Finder {
     try {
       if (!connection) connection = run_.connect(read.node);
       reply = connection->call({"FIND", "AFTER", std::to_string(read.after), "FROM", question.from, "PAGE",
-                                std::to_string(read.after), question.pattern, question.part});
+                                std::to_string(question.page), question.pattern, question.part});
     } catch (const ConnectionLost&) {
       connection.reset();
       return std::nullopt;
     }
-    if (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty()) return note_refusal(read);
+    if (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty())
+      return note_refusal(read, question);
     if (reply.is_error("STALE") || reply.is_error("BEHIND") || reply.is_error("NOINDEX") ||
         reply.is_error("ERR DISCARDED"))
       return std::nullopt;
@@ -102,18 +106,29 @@ class Finder {
     return page;
   }
 
-  std::nullopt_t note_refusal(const Facts& read) {
-    refused_after_[read.node] = std::max(refused_after_[read.node], read.after);
+  std::nullopt_t note_refusal(const Facts& read, const Question& question) {
+    refused_after_[read.node] = std::max(refused_after_[read.node], question.page);
     return std::nullopt;
   }
 
-  // A key is refused only if numbers were discarded after the one that came with it, or ever if none did. The
-  // node's next page shows whether they were.
-  void check_refusals(std::uint16_t node, const Page& page) {
-    const auto refused = refused_after_.extract(node);
-    if (refused && page.sequence < refused.mapped() + Replay::kLeastSpan)
-      complain(fmt::format("node {} refused a group's cursor between {} and {}", node, refused.mapped(),
-                           page.sequence));
+  // A key is refused only if numbers were discarded after the one that came with it, so the node must list
+  // such numbers as soon as it can be asked.
+  void check_refusals(std::uint16_t node) try {
+    if (!refused_after_.contains(node)) return;
+    if (!connections_[node]) connections_[node] = run_.connect(node);
+    const Reply reply = connections_[node].value().call({"DISCARDS"});
+    if (reply.is_error("STALE") || reply.is_error("BEHIND")) return;
+    const std::uint64_t refused = refused_after_.extract(node).mapped();
+    if (reply.items.size() != 2)
+      return complain(fmt::format("node {} answered {} to DISCARDS", node, reply.describe()));
+    const std::string listed = reply.items[1].text.value_or("");
+    std::uint64_t last = 0;
+    for (Bytes spans = to_bytes(listed); const auto span = take<table::Span>(spans);) last = span->last.value;
+    if (last <= refused)
+      complain(fmt::format("node {} refused a group's cursor of {}, with no discard since", node, refused));
+    last_discarded_ = last;
+  } catch (const ConnectionLost&) {
+    connections_[node].reset();
   }
 
   void record(Operation read, Page page, std::pair<Keys::iterator, Keys::iterator> possible) {
@@ -141,7 +156,8 @@ class Finder {
   std::vector<std::optional<Connection>> connections_;
   std::vector<Reader> readers_;
   Keys keys_;
-  std::map<std::uint16_t, std::uint64_t> refused_after_;  // By node, since its last page.
+  std::map<std::uint16_t, std::uint64_t> refused_after_;  // By node, until that is checked.
+  std::uint64_t last_discarded_ = 0;                      // As the last check found.
 };
 
 }  // namespace
