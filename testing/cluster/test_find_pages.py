@@ -2,7 +2,7 @@
 import pytest
 
 from resp_client import ReplyError
-from test_find import HOLDERS, PATTERNS, Book, Client, Refused, local_reader
+from test_find import HOLDERS, PATTERNS, POSITIONS, Book, Client, Refused, local_reader
 
 
 def test_no_page_follows_one_from_before_a_power_cut(start_lab):
@@ -21,7 +21,7 @@ def test_no_page_follows_one_from_before_a_power_cut(start_lab):
 
         for connection in (resp, lab.client(5, patience=20)):
             for options in (("FROM", key), ("FROM", key, "PAGE", before),
-                            ("AFTER", book.number, "FROM", cursor)):
+                            ("AFTER", book.number, "FROM", key, "PAGE", before)):
                 with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
                     connection.call("FIND", *options, HOLDERS, "x")
         for source in (reader, client):
@@ -81,3 +81,20 @@ def test_a_new_paging_does_not_vouch_for_an_old_one(start_lab):
             with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
                 resp.call("FIND", "AFTER", after, "FROM", key, *page, HOLDERS, "x")
         assert len(resp.call("FIND", "AFTER", after, "FROM", key, "PAGE", now, HOLDERS, "x")) == 1002
+
+
+def test_a_key_that_looks_like_a_cursor_is_a_key(start_lab):
+    lab = start_lab(5, settings={"find.patterns": PATTERNS})
+    book = Book(lab)
+    with (lab.client(5, patience=20) as resp, local_reader(lab, 5) as reader,
+          Client([lab.address(5)], patience=20) as client):
+        for group, size in ((b"small", 1), (b"large", 5000)):
+            keys = [b"pos:%b:%04d\0page-at" % (group, number) + bytes(16) for number in range(1500)]
+            for first in range(0, 1500, 100):
+                book.write([(key, b"1" * size) for key in keys[first:first + 100]])
+            number, _, *pairs = resp.call("FIND", "AFTER", book.number, POSITIONS, group)
+            pairs += resp.call("FIND", "FROM", pairs[-2], "PAGE", number, POSITIONS, group)[2:]
+            assert len(pairs) == 3000 and pairs[::2] == keys
+            for source in (reader, client):
+                page = source.find(POSITIONS, group, after=book.number)
+                assert [*page.members, *source.find(POSITIONS, group, cursor=page.cursor).members] == keys

@@ -156,10 +156,16 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
                          std::string_view cursor) {
   expect(scratch, least, std::nullopt);
   scratch.pattern = pattern;
-  begin(scratch.command, "FIND", 5 + parts.size());
+  const auto from = groups::PageEnd::of(cursor);
+  const bool has_page = from.key != cursor;
+  begin(scratch.command, "FIND", (has_page ? 7 : 5) + parts.size());
+  if (has_page) {
+    append_word(scratch.command, "PAGE");
+    append_sequence(scratch.command, from.sequence);
+  }
   append_word(scratch.command, "AFTER");
   append_sequence(scratch.command, scratch.numbers.front());
-  for (const std::string_view word : {std::string_view("FROM"), cursor, pattern})
+  for (const std::string_view word : {std::string_view("FROM"), from.key, pattern})
     append_word(scratch.command, word);
   for (const std::string_view part : parts) append_word(scratch.command, part);
   append_checks(scratch, std::nullopt);

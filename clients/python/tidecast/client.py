@@ -13,9 +13,9 @@ from .feed import ChangeFeed, File, Mirror, Origin, Prefixes, ValueFeed
 from .pipeline import USES_NUMBER, WINDOW, Pipeline
 from .process import process_id
 from .remote import RemoteWaits
-from .replicas import DiscardedNumber, GroupPage, Reading, Replicas
+from .replicas import DiscardedNumber, GroupPage, Reading, Replicas, page_options
 from .sequences import SequenceNumber, book_of, of_book, text_of, to_send
-from .write import Data, Outcome, Status, Write, encode_number, encode_word
+from .write import Data, Outcome, Status, Write, encode_number, encode_word, to_bytes
 
 _OTHER_THREAD = "another thread has writes pending on this client"
 _REENTERED = "a signal handler cannot use a client's writes while it interrupts a call that does"
@@ -239,8 +239,8 @@ class Client:
         A group of up to 1,000 keys comes whole, and a larger one in pages. Raises Refused.
         """
         verb = [encode_word(b"FIND"), encode_word(b"AFTER")]
-        words = [encode_word(b"FROM"), encode_word(cursor), encode_word(pattern), *map(encode_word, parts)]
-        reply = self._read(lambda least: [*verb, least, *words], after, pattern=words[2])
+        words = [*map(encode_word, (*page_options(to_bytes(cursor)), pattern, *parts))]
+        reply = self._read(lambda least: [*verb, least, *words], after, pattern=encode_word(pattern))
         return GroupPage.of_pairs(reply[0], reply[1], reply[2:])
 
     def changes(self, prefixes: Prefixes = (), cursor: str | None = None) -> ChangeFeed:

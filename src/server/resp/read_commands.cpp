@@ -61,21 +61,19 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
 // The options come first, or a request with too few parts could be taken for one of another, empty group.
 groups::Search parse_search(Words words, const Scope& scope, groups::PageEnd& from) {
   groups::Search search;
-  std::optional<SequenceNumber> page;
   for (; words.size() > 2; words = words.subspan(2)) {
     if (is(words[0], "AFTER")) {
       search.after = to_sequence(words[1]);
     } else if (is(words[0], "PAGE")) {
-      page = to_sequence(words[1]);
+      from.sequence = to_sequence(words[1]);
     } else if (is(words[0], "FROM")) {
-      from = groups::PageEnd::of(words[1]);
+      from.key = words[1];
       check_key(from.key);
       search.cursor = from.key;
     } else {
       break;
     }
   }
-  from.sequence = page.value_or(from.sequence);
   if (needs_book(from.sequence)) fail("{}", kNeedsBookError);
   const groups::Pattern pattern(words[0]);
   const Words parts = words.subspan(1);
