@@ -49,8 +49,7 @@ SSL* make_tls(const std::filesystem::path& authority, const std::string& host) {
   return tls.release();
 }
 
-std::pair<Address, Fd> connect_to_any(const std::string& server, Duration timeout) {
-  const std::vector<Address> addresses = Address::parse_all(server);
+std::pair<Address, Fd> connect_to_any(const std::vector<Address>& addresses, Duration timeout) {
   for (auto address = addresses.begin();;) {
     try {
       Fd socket = connect_to(*address, timeout);
@@ -72,10 +71,12 @@ bool has_host_name(const std::string& server) {
 void check_authority(const std::filesystem::path& file) { free_tls(make_tls(file, "any")); }
 
 Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout,
-                 std::string_view certified_as)
+                 std::string_view certified_as, const Address& address)
     : server_(std::move(server)) {
   try {
-    std::tie(address_, socket_) = connect_to_any(server_, timeout);  // A node's name may go when it does.
+    // A node's name may go when it does.
+    std::tie(address_, socket_) =
+        connect_to_any(address ? std::vector{address} : Address::parse_all(server_), timeout);
   } catch (const Error& error) {
     throw ConnectionLost(error.what());
   }

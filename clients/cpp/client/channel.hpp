@@ -34,9 +34,9 @@ void check_authority(const std::filesystem::path& file);
 class Channel {
  public:
   // With `tls_ca`, the node's certificate must chain to that file and name the host in `certified_as`, or
-  // else in `server`.
+  // else in `server`. With `address`, it tries no other of that server.
   Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout,
-          std::string_view certified_as = {});
+          std::string_view certified_as = {}, const Address& address = {});
 
   const std::string& server() const { return server_; }
   const Address& address() const { return address_; }

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <netdb.h>
+#include <poll.h>
 
 #include "client/test_node.hpp"
 
@@ -180,6 +181,17 @@ TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
   Client client({.servers = {"moving.test" + port}, .name = "c", .timeout = 5s, .silence = 60s});
   moving_name = "127.0.0.2";
   EXPECT_EQ(client.write(Write()).sequence, 5);
+}
+
+TEST(Cluster, ANameLeadsPastAFrozenNodeAndThenStartsWithTheOneThatAnswered) {
+  ScriptedNode node({}, "role:replica", "127.0.0.2:0");
+  const std::string port = node.server().substr(node.server().rfind(':'));
+  const Fd frozen = listen_on(Address::parse("127.0.0.3" + port));
+  Cluster cluster({"two.test" + port}, {}, 2s);
+  EXPECT_EQ(cluster.connect("two.test" + port).address().to_string(), node.server());
+  const Fd first{accept(frozen.get(), nullptr, nullptr)};
+  cluster.connect("two.test" + port);
+  EXPECT_EQ(await_events(frozen.get(), POLLIN, 0s), 0);
 }
 
 TEST(Cluster, EachAddressOfANameIsTried) {

@@ -18,7 +18,8 @@ void reject_error(const Reply& reply) {
 }  // namespace
 
 Connection::Connection(std::string server, const Access& access, Duration timeout)
-    : channel_(std::move(server), access.tls_ca, timeout, access.certified_as), timeout_(timeout) {
+    : channel_(std::move(server), access.tls_ca, timeout, access.certified_as, access.address),
+      timeout_(timeout) {
   if (!access.password.empty()) log_in(access);
 }
 

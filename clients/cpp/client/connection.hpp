@@ -16,6 +16,7 @@ struct Access {
   std::string password;          // Empty: no AUTH.
   std::filesystem::path tls_ca;  // Empty: plain TCP.
   std::string certified_as{};    // The "host:port" whose host the certificate must name. Empty: the server.
+  Address address{};             // Which of the server's addresses. Empty: the first that accepts.
 };
 
 // The node answered with an error. The text is that reply, code first.

@@ -14,6 +14,13 @@ Access with_full_path(Access access) {
   return access;
 }
 
+// A node's name may go when it does.
+std::vector<Address> resolve(const std::string& server) try {
+  return Address::parse_all(server);
+} catch (const Error& error) {
+  throw ConnectionLost(error.what());
+}
+
 }  // namespace
 
 Dialer::Dialer(const std::vector<std::string>& servers, Access access)
@@ -22,12 +29,35 @@ Dialer::Dialer(const std::vector<std::string>& servers, Access access)
 }
 
 Connection Dialer::open(const std::string& server, Duration timeout) {
-  if (access_.password.empty()) return connect(server, timeout);
   if (auto admitted = take_admitted(server)) {
     admitted->set_timeout(timeout);
     return std::move(*admitted);
   }
-  Connection connection = connect(server, timeout);
+  std::vector<Address> addresses = resolve(server);
+  if (addresses.size() == 1) return log_in(server, addresses.front(), timeout);
+  {
+    const std::lock_guard lock(mutex_);
+    std::ranges::rotate(addresses, std::ranges::find(addresses, answered_at_[server]));
+  }
+  for (auto address = addresses.begin();;) {
+    try {
+      Connection connection = log_in(server, *address, timeout);
+      if (access_.password.empty()) {  // A frozen node's kernel still accepts, so it takes some reply.
+        connection.queue({"INFO"});
+        connection.receive();
+      }
+      const std::lock_guard lock(mutex_);
+      answered_at_[server] = *address;
+      return connection;
+    } catch (const ConnectionLost&) {
+      if (++address == addresses.end()) throw;
+    }
+  }
+}
+
+Connection Dialer::log_in(const std::string& server, const Address& address, Duration timeout) {
+  Connection connection = connect(server, address, timeout);
+  if (access_.password.empty()) return connection;
   try {
     connection.log_in(access_);
   } catch (const ConnectionLost&) {
@@ -40,7 +70,7 @@ Connection Dialer::open(const std::string& server, Duration timeout) {
 
 // Nodes tell of each other by address. The certificate may hold a listed name instead, which need not lead
 // there at the moment. That trusts no one new, since the holder of that name is believed when it is asked.
-Connection Dialer::connect(const std::string& server, Duration timeout) {
+Connection Dialer::connect(const std::string& server, const Address& address, Duration timeout) {
   std::vector<std::string> names{server};
   if (!access_.tls_ca.empty() && !has_host_name(server)) {
     names.insert(names.end(), names_.begin(), names_.end());
@@ -51,7 +81,8 @@ Connection Dialer::connect(const std::string& server, Duration timeout) {
   std::exception_ptr mismatch;
   for (const std::string& name : names) {
     try {
-      Connection connection(server, {.tls_ca = access_.tls_ca, .certified_as = name}, timeout);
+      Connection connection(server, {.tls_ca = access_.tls_ca, .certified_as = name, .address = address},
+                            timeout);
       const std::lock_guard lock(mutex_);
       certified_as_[server] = name;
       return connection;

@@ -13,6 +13,7 @@ class Dialer {
   Dialer(const std::vector<std::string>& servers, Access access);
 
   const Access& access() const { return access_; }
+  // A name leads to the first of its addresses that answers, starting from the one that did so last.
   Connection open(const std::string& server, Duration timeout);
 
  private:
@@ -21,16 +22,23 @@ class Dialer {
     Instant began = Clock::now();
   };
 
-  Connection connect(const std::string& server, Duration timeout);
+  Connection log_in(const std::string& server, const Address& address, Duration timeout);
+  Connection connect(const std::string& server, const Address& address, Duration timeout);
   std::optional<Connection> take_admitted(const std::string& server);
 
   const Access access_;
   std::vector<std::string> names_;  // The listed servers that are not addresses.
   std::mutex mutex_;                // Never held while waiting.
   std::map<std::string, std::string> certified_as_;
+  std::map<std::string, Address> answered_at_;
   // A node that slows logins takes them in order, so one that outlasts its try keeps its place for a later
   // one.
   std::map<std::string, Login> waiting_;
 };
+
+// For a single connection.
+inline Connection dial(const std::string& server, const Access& access, Duration timeout) {
+  return Dialer({}, access).open(server, timeout);
+}
 
 }  // namespace tidecast::client

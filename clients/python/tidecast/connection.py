@@ -83,7 +83,8 @@ class Connection:
     An OSError with no errno is not the socket's. It is passed on, since a signal handler may have raised it.
     """
 
-    def __init__(self, server: str, timeout: float, tls: ssl.SSLContext | None, tls_name: str) -> None:
+    def __init__(self, server: str, address: tuple[Any, ...], timeout: float, tls: ssl.SSLContext | None,
+                 tls_name: str) -> None:
         self.server = server
         self.timeout = timeout
         self.info: dict[str, str] = {}  # As its node last gave it, at the time `heard`.
@@ -91,7 +92,7 @@ class Connection:
         self._input, self._output = bytearray(), bytearray()
         began = time.monotonic()
         try:
-            self._socket = socket.create_connection(split_address(server), min(timeout, _LONGEST_WAIT))
+            self._socket = socket.create_connection(address, min(timeout, _LONGEST_WAIT))
         except OSError as error:
             if error.errno is None and time.monotonic() - began < timeout:
                 raise

@@ -36,18 +36,46 @@ class Dialer:
         self._login = (user, password) if password else ()
         self._tls = ssl.create_default_context(cafile=tls_ca) if tls_ca else None
         self._certified_as: dict[str, str] = {}
+        self._answered_at: dict[str, tuple[Any, ...]] = {}
         # A node that slows logins takes them in order, so one that outlasts its try keeps its place for a
         # later one. Each is here with the time at which its try ended.
         self._waiting: dict[str, tuple[Connection, float]] = {}
 
     def open(self, server: str, timeout: float) -> Connection:
-        if not self._login:
-            return self._connect(server, timeout)
+        """A name leads to the first of its addresses that answers, starting with the one that did so last."""
         if admitted := self._take_admitted(server, timeout):
             return admitted
-        if not self._tls and not all(ipaddress.ip_address(host).is_loopback for host, _ in resolve(server)):
+        host, port = split_address(server)
+        try:
+            addresses = resolve(server) if _is_name(host) else [(host, port)]
+        except Error as error:  # A node's name may go when it does.
+            raise ConnectionLost(str(error)) from error
+        is_exposed = self._login and not self._tls
+        if is_exposed and not all(ipaddress.ip_address(ip).is_loopback for ip, _ in addresses):
             raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
-        connection = self._connect(server, timeout)
+        if len(addresses) == 1:
+            return self._log_in(server, addresses[0], timeout)
+        addresses.sort(key=lambda address: address != self._answered_at.get(server))
+        for address in addresses[:-1]:
+            with suppress(ConnectionLost):
+                return self._probe(server, address, timeout)
+        return self._probe(server, addresses[-1], timeout)
+
+    def close(self) -> None:
+        while self._waiting:
+            self._waiting.popitem()[1][0].close()
+
+    def _probe(self, server: str, address: tuple[Any, ...], timeout: float) -> Connection:
+        connection = self._log_in(server, address, timeout)
+        if not self._login:
+            connection.require("INFO")  # A frozen node's kernel still accepts.
+        self._answered_at[server] = address
+        return connection
+
+    def _log_in(self, server: str, address: tuple[Any, ...], timeout: float) -> Connection:
+        connection = self._connect(server, address, timeout)
+        if not self._login:
+            return connection
         try:
             connection.require("AUTH", *self._login)
         except ConnectionLost:
@@ -56,11 +84,7 @@ class Dialer:
             raise
         return connection
 
-    def close(self) -> None:
-        while self._waiting:
-            self._waiting.popitem()[1][0].close()
-
-    def _connect(self, server: str, timeout: float) -> Connection:
+    def _connect(self, server: str, address: tuple[Any, ...], timeout: float) -> Connection:
         """Nodes tell of each other by address. The certificate may hold a listed name instead, which need not
         lead there at the moment. That trusts no one new, since the holder of that name is believed when it is
         asked."""
@@ -69,7 +93,7 @@ class Dialer:
         mismatches = {}
         for name in sorted(names, key=lambda name: name != self._certified_as.get(server)):
             try:
-                connection = Connection(server, timeout, self._tls, name)
+                connection = Connection(server, address, timeout, self._tls, name)
             except WrongHost as mismatch:
                 mismatches[name] = mismatch
             else:

@@ -11,6 +11,7 @@
 #include "bulk/progress.hpp"
 #include "bulk/row_writer.hpp"
 #include "client/cluster.hpp"
+#include "client/dialer.hpp"
 #include "client/excerpt.hpp"
 #include "client/prefixes.hpp"
 #include "disk/snapshot_file.hpp"
@@ -60,7 +61,7 @@ class Download {
  public:
   Download(const std::string& server, const client::Access& access,
            client::Connection::Words command = {"SNAPSHOT"})
-      : connection_(server, access, kTimeout),
+      : connection_(client::dial(server, access, kTimeout)),
         access_(access),
         progress_(std::in_place, "Fetching", connection_.info().number("memory_used")),
         stream_(connection_, command) {}
@@ -125,7 +126,7 @@ class Download {
 
 // The last number at which the node knows that its state was the cluster's. Zero if it knows of none.
 Sequence last_compared(const std::string& server, const client::Access& access) {
-  client::Connection connection(server, access, kTimeout);
+  client::Connection connection = client::dial(server, access, kTimeout);
   try {
     return {connection.call({"STATEHASH"}).number_at(0)};
   } catch (const client::Rejected& refusal) {
@@ -220,7 +221,7 @@ Sequence load_prefixes(client::Connection& connection, const std::vector<std::st
 // It shows only what a read could, so it needs no more than the read role.
 Sequence fetch_excerpt(const std::string& server, const client::Access& access, const ExportOptions& options,
                        client::ValueMap& values) {
-  client::Connection connection(server, access, kTimeout);
+  client::Connection connection = client::dial(server, access, kTimeout);
   connection.info();  // Only this node's cluster can confirm it.
   const Sequence end = load_prefixes(connection, options.prefixes, values);
   confirm(connection, access, end, [&](client::Connection& primary) {

@@ -2,6 +2,7 @@
 
 #include "base/say.hpp"
 #include "client/choice.hpp"
+#include "client/dialer.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -30,7 +31,7 @@ std::string ServerOptions::server(client::Prefer site) const {
   return choice.server;
 }
 
-client::Connection ServerOptions::connect() const { return {server(), access(), kTimeout}; }
+client::Connection ServerOptions::connect() const { return client::dial(server(), access(), kTimeout); }
 
 client::Connection ServerOptions::connect_to_primary() const {
   const std::string first = server();

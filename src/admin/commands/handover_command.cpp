@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
+#include "client/dialer.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -14,7 +15,7 @@ client::Connection connect_to_voter(const ServerOptions& options) try {
   constexpr Duration kSilence = 2s, kTimeout = 10s;
   for (const std::string& server : options.servers()) {
     try {
-      client::Connection connection(server, options.access(), kSilence);
+      client::Connection connection = client::dial(server, options.access(), kSilence);
       const client::Fields info = connection.info();
       if (info.number("node") >= kVoters || info.text("primary").empty()) continue;
       say("Asking through {}, since the primary cannot be used: {}\n", server, trouble.what());

@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "cli/server_options.hpp"
+#include "client/dialer.hpp"
 #include "status/retire.hpp"
 #include "status/view.hpp"
 
@@ -18,7 +19,8 @@ std::optional<client::Connection> reach(const status::Survey& survey, const stat
                                         const std::string& asked, const client::Access& access) {
   if (voter.address.empty()) return std::nullopt;
   try {
-    client::Connection connection(voter.node == survey.asked ? asked : voter.address, access, kSilence);
+    client::Connection connection =
+        client::dial(voter.node == survey.asked ? asked : voter.address, access, kSilence);
     if (connection.info().number("node") != voter.node) return std::nullopt;
     const std::string& cluster = connection.cluster_id();
     if (!cluster.empty() && !survey.cluster.empty() && cluster != survey.cluster) return std::nullopt;

@@ -4,6 +4,8 @@
 #include <map>
 #include <thread>
 
+#include "client/dialer.hpp"
+
 namespace tidecast::status {
 namespace {
 
@@ -75,7 +77,7 @@ NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool ha
 }
 
 Survey ask(const std::string& server, const client::Access& access, Duration timeout) {
-  client::Connection connection(server, access, timeout);
+  client::Connection connection = client::dial(server, access, timeout);
   const client::Fields info = connection.info();
   Survey survey = make_survey(info, connection.nodes());
   survey.server = server;
@@ -199,7 +201,7 @@ Survey take_survey(const std::string& server, const client::Access& access) {
 }
 
 Survey take_fresh_survey(const std::string& server, const client::Access& access) {
-  client::Connection connection(server, access, kTimeout);
+  client::Connection connection = client::dial(server, access, kTimeout);
   for (const Instant began = Clock::now();;) {
     const Duration waited = Clock::now() - began;
     const std::vector<client::Fields> nodes = connection.nodes();

@@ -1,6 +1,7 @@
 #include "partner/line.hpp"
 
 #include "base/start_thread.hpp"
+#include "client/dialer.hpp"
 
 namespace tidecast::partner {
 namespace {
@@ -48,7 +49,7 @@ void Line::keep_open(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [&] { bell_.ring(); });
   for (Duration pause{}; sleep_unless_stopped(pause, stop); is_open_ = leads_ = false) {
     try {
-      client::Connection connection(server_, access_of(settings_), kConnectTimeout);
+      client::Connection connection = client::dial(server_, access_of(settings_), kConnectTimeout);
       converse(connection, stop);
     } catch (const client::ConnectionLost& loss) {
       complaint_.set(loss.what());
