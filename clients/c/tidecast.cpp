@@ -196,12 +196,11 @@ tidecast_client* tidecast_client_session(tidecast_client* client) {
       [&] { return new tidecast_client{given(client).source.session(), client::PerThread<Results>(true)}; });
 }
 
-const char* tidecast_client_share_nodes(tidecast_client* client, const char* theirs) {
-  return or_null([&]() -> const char* {
+int64_t tidecast_client_share_nodes(tidecast_client* client, const char* theirs, char* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
     const std::string ours = given(client).source.share_nodes(theirs ? theirs : "");
-    const std::span<char> kept = given(client).results.mine().reading.make<char>(ours.size() + 1);
-    std::copy_n(ours.c_str(), kept.size(), kept.data());
-    return kept.data();
+    if (ours.size() <= room) ours.copy(&given(to), room);
+    return static_cast<int64_t>(ours.size());
   });
 }
 

@@ -165,8 +165,8 @@ tidecast_client* tidecast_client_open2(const char* servers, const char* name, co
                                        int64_t silence_ms, int64_t read_timeout_ms);
 /* For a task that moves between threads. Close it as a client. */
 tidecast_client* tidecast_client_session(tidecast_client* client);
-/* For bindings: see Client::share_nodes(). The text is valid as long as a reading would be. */
-const char* tidecast_client_share_nodes(tidecast_client* client, const char* theirs);
+/* For bindings: see Client::share_nodes(). Returns the text's size, or -1, and copies it if it fits. */
+int64_t tidecast_client_share_nodes(tidecast_client* client, const char* theirs, char* to, size_t room);
 /* No call on it may be running. */
 void tidecast_client_close(tidecast_client* client);
 

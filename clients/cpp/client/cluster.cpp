@@ -105,14 +105,16 @@ void Cluster::on_info(const Connection& connection) {
   if (!node.primary.empty()) roster_->learn_voter(node.primary, node.cluster);
 }
 
-void Cluster::find_voters(Connection& teller, Instant now, Duration timeout) {
+bool Cluster::find_voters(Connection& teller, Instant now, Duration timeout) {
   const Identity& node = teller.identity();
-  if (node.is_primary || node.primary.empty() || !roster_->take_turn_to_survey(node.cluster, now)) return;
+  if (node.is_primary || node.primary.empty() || !roster_->take_turn_to_survey(node.cluster, now))
+    return false;
   try {
     connect(roster_->learn_voter(node.primary, node.cluster), timeout);
   } catch (const Error&) {
     teller.forget_primary();  // It may still serve, and may soon name another.
   }
+  return true;
 }
 
 std::optional<Connection> Cluster::ask(const std::string& server, Duration timeout, std::string& primary,

@@ -44,8 +44,8 @@ class Cluster {
   // Call after each further INFO on a connection.
   void on_info(const Connection& connection);
   // Only the primary knows all five. This asks the one that `teller` names, if it is new or was asked long
-  // ago.
-  void find_voters(Connection& teller, Instant now, Duration timeout);
+  // ago. Returns whether it tried.
+  bool find_voters(Connection& teller, Instant now, Duration timeout);
 
  private:
   Connection open(const std::string& server, Duration timeout);

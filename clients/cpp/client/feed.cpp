@@ -67,8 +67,7 @@ void Feed::connect(const Roster::Node& node) {
         options_.finds_voters ? cluster_.connect(server, timeout()) : cluster_.identify(server, timeout());
     round_trip_ = std::min(connection.round_trip(), kLongestRoundTrip);
     const Identity& identity = connection.identity();
-    if (options_.finds_voters)
-      cluster_.find_voters(connection, Clock::now(), Pace::allowance(Pace::kLeastPatience, round_trip_));
+    if (options_.finds_voters) find_voters(connection, Pace::kLeastPatience);
     if (identity.is_primary && !node.is_primary && rota_.spare(server)) return;
     if (!options_.raw || identity.is_voter()) begin_link(std::move(connection), patience);
   } catch (const Stranger& stranger) {
@@ -86,6 +85,11 @@ void Feed::connect(const Roster::Node& node) {
     round_.on_refused_login(server);
     leave(fmt::format("{}: {}", server, error.what()));
   }
+}
+
+void Feed::find_voters(Connection& teller, Duration patience) {
+  const Term term = term_of(teller.identity());
+  if (cluster_.find_voters(teller, Clock::now(), Pace::allowance(patience, round_trip_))) surveyed_ = term;
 }
 
 void Feed::begin_link(Connection connection, Duration patience) {
@@ -181,10 +185,11 @@ const Reply* Feed::try_receive() {
   while (const Reply* const reply = connection.try_receive()) {
     const std::string primary = connection.identity().primary;
     if (!link_->checkup.take(cluster_, connection, *reply)) return reply;
-    // This holds the feed up, so it takes a new primary, and a consumer that has a route to the voters.
-    if (connection.identity().primary != primary &&
-        std::ranges::any_of(cluster_.roster().nodes(), is_in_reach))
-      cluster_.find_voters(connection, Clock::now(), Pace::allowance(Pace::kLongestLook, round_trip_));
+    // This holds the feed up, so a consumer that may have no route to the voters tries each primary once.
+    const Identity& node = connection.identity();
+    const bool has_route = std::ranges::any_of(cluster_.roster().nodes(), is_in_reach);
+    if (has_route ? node.primary != primary : term_of(node) != surveyed_)
+      find_voters(connection, Pace::kLongestLook);
   }
   return nullptr;
 }

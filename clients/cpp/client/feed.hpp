@@ -83,7 +83,11 @@ class Feed {
     Sequence newest;
   };
 
+  using Term = std::pair<std::uint64_t, std::string>;
+  static Term term_of(const Identity& node) { return {node.epoch, node.primary}; }
+
   void connect(const Roster::Node& node);
+  void find_voters(Connection& teller, Duration patience);
   void begin_link(Connection connection, Duration patience);
   void end_round(Instant deadline);
   void judge_lack(const std::optional<Round::Lack>& lack, Instant now);
@@ -103,6 +107,7 @@ class Feed {
   Instant fresh_as_of_ = Instant::min();
   std::deque<Proof> proofs_;  // That the cursor has yet to reach.
   Epoch epoch_;
+  Term surveyed_;  // The last whose primary it tried to ask for the voters.
   std::optional<Link> link_;
   Round round_;
   std::exception_ptr refusal_;  // In that round.

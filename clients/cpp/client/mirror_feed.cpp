@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/discard_gap.hpp"
+#include "client/backlog.hpp"
 #include "table/spans.hpp"
 #include "tidecast/client.hpp"
 
@@ -76,16 +77,19 @@ bool MirrorFeed::start_from_file(const std::optional<Cursor>& cursor) {
 void MirrorFeed::start_from_snapshot() {
   Instant deadline = Clock::now() + origin_.timeout;
   FeedOptions scouting = options_;
+  scouting.wait = FeedOptions().wait;  // A backlog proves no freshness, so it need not poll.
   for (int forgiven = 0;; std::this_thread::sleep_for(kBetweenExports)) {
     // The feed knows which node to ask, and finds a wrong login or prefix.
     WriteStream scout(origin_, std::nullopt, scouting);
-    if (stream_ && scout.cursor().book != stream_->cursor().book)
+    const ClusterId book = scout.cursor().book;
+    if (stream_ && book != stream_->cursor().book)
       refuse("other_book", scout.first_server() + " holds other data than this mirror did");
     Duration spent{};
     try {
       // It costs memory, so only once a snapshot has come in vain.
-      auto backlog = forgiven > 0 ? std::optional(Backlog(scout)) : std::nullopt;
-      MirrorImage image = export_from(scout.first_server(), scout.cursor().book, spent, backlog);
+      std::optional<Backlog> backlog;
+      if (forgiven > 0) backlog.emplace(scout);
+      MirrorImage image = export_from(scout.first_server(), book, spent);
       if (backlog) backlog->apply_to(image);
       auto stream = std::make_unique<WriteStream>(origin_, image.standing.cursor, options_);
       return install(std::move(image), std::move(stream));
@@ -102,8 +106,7 @@ void MirrorFeed::start_from_snapshot() {
 }
 
 // `spent` is the time until its last bytes came.
-MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, Duration& spent,
-                                    std::optional<Backlog>& backlog) const {
+MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, Duration& spent) const {
   Connection connection = origin_.cluster->connect(server);
   if (connection.site().book != to_string(book)) fail("it has changed its cluster");
   origin_.cluster->bind(connection);
@@ -119,7 +122,6 @@ MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, D
       to = to.subspan(piece.size());
       piece = excerpt.next();
       if (piece.empty() || origin_.stop.stop_requested()) fail("its snapshot ended early");
-      if (backlog) backlog->gather(Deadline(0us));
       spent = Clock::now() - began;
     }
     copy_bytes(piece.first(to.size()), to);
@@ -234,7 +236,7 @@ MirrorFeed::Touched& MirrorFeed::touch(std::uint64_t hash, std::string_view key,
     });
     if (known != touched_.rend()) return *known;
   }
-  Touched& touched = touched_.emplace_back(Touched{hash, key, std::nullopt, nullptr});
+  Touched& touched = touched_.emplace_back(Touched{hash, key, std::nullopt});
   if (entry) {
     touched.before = {befores_.size(), entry->value_size};
     befores_ += entry->value();
@@ -254,20 +256,19 @@ std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
     has_removed_ = false;
     std::optional<std::size_t> marker;  // The import's, among `touched_`, unless the program follows it.
     apply(edit, *write, [&](std::uint64_t hash, const Change& change) {
-      Touched& touched = touch(hash, change.key, write->sequence);
+      const Touched& touched = touch(hash, change.key, write->sequence);
       if (!copy_.prefixes().cover(change.key)) marker = &touched - touched_.data();
       const bool fits = edit.apply(hash, change);
       ValueMap::Entry* const after = copy_.values().find(hash, change.key);
       if (after) after->mark = write->sequence;
       has_removed_ |= !after;
-      touched.after = after;
       return fits;
     });
     updates_.clear();
-    for (const auto& [hash, key, before, after] : touched_) {
+    for (const auto& [hash, key, before] : touched_) {
       Update& update = updates_.emplace_back(Update{.key = key});
       if (before) update.before = std::string_view(befores_).substr(before->first, before->second);
-      if (after) update.after = after->value();
+      if (const ValueMap::Entry* const after = copy_.values().find(hash, key)) update.after = after->value();
     }
     if (marker) std::rotate(updates_.begin(), updates_.begin() + *marker, updates_.begin() + *marker + 1);
     edit.set_last(updates_);

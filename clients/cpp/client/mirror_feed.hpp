@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/backlog.hpp"
 #include "client/mirror_copy.hpp"
 #include "client/write_stream.hpp"
 
@@ -39,11 +38,9 @@ class MirrorFeed {
     std::uint64_t hash;
     std::string_view key;
     std::optional<std::pair<std::size_t, std::size_t>> before;
-    const ValueMap::Entry* after;
   };
 
-  MirrorImage export_from(const std::string& server, ClusterId book, Duration& spent,
-                          std::optional<Backlog>& backlog) const;
+  MirrorImage export_from(const std::string& server, ClusterId book, Duration& spent) const;
   void install(MirrorImage image, std::unique_ptr<WriteStream> stream);
   void watch_discards();
   void fetch_discards();

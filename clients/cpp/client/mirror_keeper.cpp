@@ -1,8 +1,7 @@
 #include "client/mirror_keeper.hpp"
 
-#include <csignal>
-
 #include "base/start_thread.hpp"
+#include "client/signals_blocked.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -18,20 +17,6 @@ constexpr std::string_view kLagging =
 bool snapshot_cures(const tidecast::FeedBroken& broken) {
   return broken.reason() == "gone" || broken.reason() == "discarded" || broken.reason() == "misfit";
 }
-
-// Threads that start meanwhile take none of the program's signals.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
 
 }  // namespace
 

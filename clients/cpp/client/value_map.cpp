@@ -23,6 +23,12 @@ std::uint64_t random_seed() {
 
 char* writable(std::string_view part) { return const_cast<char*>(part.data()); }
 
+// There are eight sizes between two powers of two.
+std::size_t cell_for(std::size_t bytes) {
+  const std::size_t step = std::max(sizeof(ValueMap::Entry), std::bit_floor(bytes) / 8);
+  return (bytes + step - 1) & ~(step - 1);
+}
+
 // Asks for huge pages for whatever is large enough, since a prefetch still waits for the page tables.
 void* allocate_pages(std::size_t bytes) {
   const bool is_huge = bytes >= kHugePageBytes;
@@ -37,12 +43,6 @@ void* allocate_pages(std::size_t bytes) {
 
 ValueMap::ValueMap() : seed_(random_seed()) {
   for (Shard& shard : shards_) resize(shard, kFirstSlots);
-}
-
-ValueMap::~ValueMap() {
-  for (const Shard& shard : shards_) {
-    for (const Slot& slot : shard.slots) ::operator delete(slot.entry);
-  }
 }
 
 std::uint64_t ValueMap::hash(std::string_view key) const {
@@ -67,15 +67,31 @@ bool ValueMap::apply(std::uint64_t hash, const Change& change) {
   return true;
 }
 
+CellStack& ValueMap::stack_for(std::size_t bytes) {
+  const std::size_t cell = cell_for(bytes);
+  return stacks_.try_emplace(cell, cell).first->second;
+}
+
+// The top entry of its stack takes its place. No slot may lead to it any more.
+void ValueMap::release(Entry& entry) {
+  CellStack& stack = stack_for(entry.bytes());
+  if (const auto* const top = reinterpret_cast<const Entry*>(stack.top()); top != &entry) {
+    slot_of(hash(top->key()), top->key()).entry = &entry;
+    std::memcpy(&entry, top, top->bytes());
+  }
+  stack.pop();
+}
+
 void ValueMap::put(std::uint64_t hash, Slot& slot, const Change& change) {
   Entry* const old = slot.entry;
   if (!old || old->value_size != change.bytes.size()) {
-    // A pool would keep the peak of each size, where the heap joins what is freed.
-    void* const room = ::operator new(sizeof(Entry) + change.key.size() + change.bytes.size());
-    slot = {hash, new (room) Entry{.key_size = static_cast<std::uint32_t>(change.key.size()),
-                                   .value_size = static_cast<std::uint32_t>(change.bytes.size())}};
+    const Entry head{.key_size = static_cast<std::uint32_t>(change.key.size()),
+                     .value_size = static_cast<std::uint32_t>(change.bytes.size())};
+    const bool stays = old && cell_for(old->bytes()) == cell_for(head.bytes());
+    void* const room = stays ? static_cast<void*>(old) : stack_for(head.bytes()).push();
+    slot = {hash, new (room) Entry(head)};
     change.key.copy(writable(slot.entry->key()), change.key.size());
-    ::operator delete(old);
+    if (old && !stays) release(*old);
   }
   change.bytes.copy(writable(slot.entry->value()), change.bytes.size());
   if (old) return;
@@ -86,7 +102,7 @@ void ValueMap::put(std::uint64_t hash, Slot& slot, const Change& change) {
 // Later entries of the run move back, so that none has a gap between its home and itself.
 void ValueMap::remove(Slot& slot) {
   Shard& shard = shard_of(slot.hash);
-  ::operator delete(slot.entry);
+  Entry& removed = *slot.entry;
   --shard.used;
   const std::size_t mask = shard.mask();
   std::size_t gap = &slot - shard.slots.data();
@@ -95,6 +111,7 @@ void ValueMap::remove(Slot& slot) {
       shard.slots[std::exchange(gap, at)] = shard.slots[at];
   }
   shard.slots[gap] = {};
+  release(removed);
 }
 
 void ValueMap::resize(Shard& shard, std::size_t slots) {

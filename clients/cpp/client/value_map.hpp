@@ -3,8 +3,10 @@
 #include <array>
 #include <functional>
 #include <memory>
+#include <unordered_map>
 
 #include "base/prefetch.hpp"
+#include "client/cell_stack.hpp"
 #include "tidecast/feed.hpp"
 
 namespace tidecast::client {
@@ -21,16 +23,16 @@ class ValueMap {
 
     std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
     std::string_view value() const { return {key().end(), value_size}; }
+    std::size_t bytes() const { return sizeof(Entry) + key_size + value_size; }
   };
 
   ValueMap();
   ValueMap(const ValueMap&) = delete;
   ValueMap& operator=(const ValueMap&) = delete;
-  ~ValueMap();
 
   // The other calls take this beside the key.
   std::uint64_t hash(std::string_view key) const;
-  // Valid until that key next changes.
+  // Valid until the next apply().
   Entry* find(std::uint64_t hash, std::string_view key) const { return slot_of(hash, key).entry; }
   std::optional<std::string_view> value(std::string_view key) const;
   // False, with nothing changed, for a patch that does not fit.
@@ -82,6 +84,8 @@ class ValueMap {
   Slot& slot_of(std::uint64_t hash, std::string_view key) const {
     return shard_of(hash).probe(hash, [&](const Entry& entry) { return entry.key() == key; });
   }
+  CellStack& stack_for(std::size_t bytes);
+  void release(Entry& entry);
   void put(std::uint64_t hash, Slot& slot, const Change& change);
   void remove(Slot& slot);
   void resize(Shard& shard, std::size_t slots);
@@ -89,6 +93,7 @@ class ValueMap {
   const std::uint64_t seed_;                 // So that no writer can choose keys that collide.
   std::array<Tier, 64 - kShardBits> tiers_;  // By the logarithm of that size.
   std::array<Shard, 1 << kShardBits> shards_;
+  std::unordered_map<std::size_t, CellStack> stacks_;  // The entries, by the size of their cells.
 };
 
 }  // namespace tidecast::client

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <fstream>
 #include <map>
 
 #include "base/random.hpp"
@@ -43,7 +44,11 @@ TEST(ValueMap, EqualsAStandardMapAndListsALastingKeyOnceWhileItGrowsAndShrinks) 
 
 TEST(ValueMap, KeepsNoMemoryForTheSizesThatItsValuesHaveOutgrown) {
   constexpr std::size_t kKeys = 20'000;
-  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const auto allocated = [] {
+    std::size_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages;
+    return pages * kPageBytes - mallinfo2().fordblks;
+  };
   const std::size_t before = allocated();
   ValueMap map;
   for (const std::size_t size : {40, 150, 280, 400, 700, 1000}) {

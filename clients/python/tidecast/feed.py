@@ -89,8 +89,12 @@ def _bound(staleness: float) -> int:
 
 def _share(clients: dict[int, Handle], ours: bytes) -> bytes | None:
     """A child leaves its parent's client alone, since it may have been forked with that one's lock held."""
-    client = clients.get(process_id())
-    return library().tidecast_client_share_nodes(client, ours) if client else None
+    if not (client := clients.get(process_id())):
+        return None
+    room = ctypes.create_string_buffer(512)
+    while (size := library().tidecast_client_share_nodes(client, ours, room, len(room))) > len(room):
+        room = ctypes.create_string_buffer(size)
+    return room.raw[:size] if size >= 0 else None
 
 
 class Origin:
@@ -300,6 +304,7 @@ class ValueFeed(Feed[UpdateEvent]):
                 del held
             if reading.sequence != sequence:
                 raise RuntimeError("the feed has moved on")
+            self._show(sequence)
             items: Any = reading.values
             yield from zip(items[::2], items[1::2])
             if page == 0:

@@ -47,7 +47,7 @@ def library() -> ctypes.CDLL:
         ("reading_copy", c_size_t, [c_void_p, c_void_p, c_size_t]),
         ("reader_wait", c_int, [c_void_p, c_void_p, c_void_p, c_size_t, c_int64, c_void_p]),
         ("client_open", c_void_p, [*[c_char_p] * 5, c_int64, c_int64]),
-        ("client_share_nodes", c_char_p, [c_void_p, c_char_p]),
+        ("client_share_nodes", c_int64, [c_void_p, c_char_p, c_void_p, c_size_t]),
         ("client_close", None, [c_void_p]),
         ("client_changes", c_void_p, [*prefixes, c_char_p]),
         ("client_follow", c_void_p, [*prefixes, c_char_p, c_char_p, c_int64]),
