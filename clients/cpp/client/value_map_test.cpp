@@ -42,6 +42,8 @@ TEST(ValueMap, EqualsAStandardMapAndListsALastingKeyOnceWhileItGrowsAndShrinks) 
   }
 }
 
+// A sanitizer's own heap would count too.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 TEST(ValueMap, KeepsNoMemoryForTheSizesThatItsValuesHaveOutgrown) {
   constexpr std::size_t kKeys = 20'000;
   const auto allocated = [] {
@@ -60,6 +62,7 @@ TEST(ValueMap, KeepsNoMemoryForTheSizesThatItsValuesHaveOutgrown) {
   }
   EXPECT_LE(allocated() - before, kKeys * (1005 + 140));
 }
+#endif
 
 }  // namespace
 }  // namespace tidecast::client

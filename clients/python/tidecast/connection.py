@@ -83,7 +83,7 @@ class Connection:
     An OSError with no errno is not the socket's. It is passed on, since a signal handler may have raised it.
     """
 
-    def __init__(self, server: str, address: tuple[Any, ...], timeout: float, tls: ssl.SSLContext | None,
+    def __init__(self, server: str, address: tuple[str, int], timeout: float, tls: ssl.SSLContext | None,
                  tls_name: str) -> None:
         self.server = server
         self.timeout = timeout

@@ -36,7 +36,7 @@ class Dialer:
         self._login = (user, password) if password else ()
         self._tls = ssl.create_default_context(cafile=tls_ca) if tls_ca else None
         self._certified_as: dict[str, str] = {}
-        self._answered_at: dict[str, tuple[Any, ...]] = {}
+        self._answered_at: dict[str, tuple[str, int]] = {}
         # A node that slows logins takes them in order, so one that outlasts its try keeps its place for a
         # later one. Each is here with the time at which its try ended.
         self._waiting: dict[str, tuple[Connection, float]] = {}
@@ -47,7 +47,7 @@ class Dialer:
             return admitted
         host, port = split_address(server)
         try:
-            addresses = resolve(server) if _is_name(host) else [(host, port)]
+            addresses: list[Any] = resolve(server) if _is_name(host) else [(host, port)]
         except Error as error:  # A node's name may go when it does.
             raise ConnectionLost(str(error)) from error
         is_exposed = self._login and not self._tls
@@ -55,7 +55,7 @@ class Dialer:
             raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
         if len(addresses) == 1:
             return self._log_in(server, addresses[0], timeout)
-        addresses.sort(key=lambda address: address != self._answered_at.get(server))
+        addresses.sort(key=lambda address: bool(address != self._answered_at.get(server)))
         for address in addresses[:-1]:
             with suppress(ConnectionLost):
                 return self._probe(server, address, timeout)
@@ -65,14 +65,14 @@ class Dialer:
         while self._waiting:
             self._waiting.popitem()[1][0].close()
 
-    def _probe(self, server: str, address: tuple[Any, ...], timeout: float) -> Connection:
+    def _probe(self, server: str, address: tuple[str, int], timeout: float) -> Connection:
         connection = self._log_in(server, address, timeout)
         if not self._login:
             connection.require("INFO")  # A frozen node's kernel still accepts.
         self._answered_at[server] = address
         return connection
 
-    def _log_in(self, server: str, address: tuple[Any, ...], timeout: float) -> Connection:
+    def _log_in(self, server: str, address: tuple[str, int], timeout: float) -> Connection:
         connection = self._connect(server, address, timeout)
         if not self._login:
             return connection
@@ -84,7 +84,7 @@ class Dialer:
             raise
         return connection
 
-    def _connect(self, server: str, address: tuple[Any, ...], timeout: float) -> Connection:
+    def _connect(self, server: str, address: tuple[str, int], timeout: float) -> Connection:
         """Nodes tell of each other by address. The certificate may hold a listed name instead, which need not
         lead there at the moment. That trusts no one new, since the holder of that name is believed when it is
         asked."""
