@@ -1,4 +1,5 @@
 """After a promotion, the old site's log does not pass for the whole record."""
+import json
 import subprocess
 from datetime import datetime, timezone
 
@@ -54,3 +55,6 @@ def test_followers_fail_once_their_site_has_yielded(start_sites, tmp_path):  # n
     at_old_site = ("--from", 1, "--server", old.address(5))
     assert "has yielded" in refusal("changes", *at_old_site, "--until-time", moment)
     assert changes(*at_old_site, "--until", kept)[-1]["seq"] == kept
+    for labs in ((old, new), (new, old)):
+        listed = tidecast("site", "lost", "--json", "--server", ",".join(lab.address(5) for lab in labs))
+        assert json.loads(listed.stdout.splitlines()[-1])["seq"] == lost

@@ -25,7 +25,8 @@ constexpr Duration kPatience = 10s;
 class Site {
  public:
   explicit Site(const ServerOptions& options, client::Prefer site = client::Prefer::live)
-      : cluster_({options.server(site)}, options.access()) {
+      : Site(options.server(site), options.access()) {}
+  Site(const std::string& server, const client::Access& access) : cluster_({server}, access) {
     cluster_.connect(cluster_.servers().front());
   }
 
@@ -149,8 +150,21 @@ void promote(Site site, bool is_other_stopped) {
       after.kept_seq, after.partner);
 }
 
+// The list may also name the promoted site, which any other command would prefer.
+std::string find_yielded(const ServerOptions& options) {
+  client::Cluster named(options.servers(), options.access());
+  for (const std::string& server : options.servers()) {
+    try {
+      if (named.connect(server).info().text("site_role") == "yielded") return server;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the usual choice reports it.
+    }
+  }
+  return options.server();
+}
+
 bulk::ChangesOptions lost_at_site(const ServerOptions& server) {
-  const client::Fields info = Site(server).info();
+  const std::string yielded = find_yielded(server);
+  const client::Fields info = Site(yielded, server.access()).info();
   if (info.text("site_role") != "yielded") {
     fail(
         "only a site that has yielded knows its lost writes, and this one is {}. If the old site cannot hear "
@@ -166,8 +180,7 @@ bulk::ChangesOptions lost_at_site(const ServerOptions& server) {
         "their folders with --survivor, and the number that the first `site promote` printed with --kept");
   }
   say("The other site kept the writes up to {}. These came after it:\n", kept.value);
-  return {
-      .servers = server.servers(), .access = server.access(), .from = kept.next(), .lists_lost_writes = true};
+  return {.servers = {yielded}, .access = server.access(), .from = kept.next(), .lists_lost_writes = true};
 }
 
 bulk::ChangesOptions lost_in_folders(const CLI::Option& survivors, Sequence kept) {
