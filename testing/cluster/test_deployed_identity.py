@@ -81,7 +81,17 @@ def test_configure_makes_up_no_id_for_a_cluster_that_may_exist(deploy):  # noqa:
     replace_replica(cluster)
     await_all(cluster)
 
+    (cluster.site / "cluster.prefix").unlink()
     cluster.configure("--cluster", "new")  # A mistake, which the members outlast.
     redeploy(cluster, cluster.nodes)
     await_all(cluster)
     assert cluster.warns(f"--cluster {cluster.id()}")
+
+
+def test_a_repeated_cluster_new_draws_no_other_prefix(tmp_path):
+    (tmp_path / "hosts").write_text("".join(f"10.9.0.{n + 1} eth1\n" for n in range(5)))
+    command = ("configure", "hosts", "--out", "site", "--memory", "8MiB", "--cluster", "new")
+    tidecast(*command, cwd=tmp_path)
+    prefix = (tmp_path / "site/cluster.prefix").read_text()
+    assert "already names a cluster" in tidecast(*command, cwd=tmp_path, check=False).stderr
+    assert (tmp_path / "site/cluster.prefix").read_text() == prefix

@@ -108,6 +108,11 @@ std::string settle_prefix(const fs::path& folder, const std::string& cluster) {
     replace_file(file, to_string(*id) + "\n");
   } else if (!cluster.empty() && cluster != "new") {
     fail("--cluster must be `new`, or the 16 hex digits of the id that `tidecast status` shows");
+  } else if (cluster == "new" && fs::exists(file)) {
+    fail(
+        "{} already names a cluster, which new nodes would no longer join. Leave out --cluster, or delete "
+        "that file if you are founding another cluster",
+        file.string());
   } else if (cluster == "new" || (!fs::exists(file) && !fs::exists(folder / "cluster.key"))) {
     replace_file(file, random_hex().substr(0, kClusterPrefixDigits) + "\n");
   }
