@@ -10,32 +10,75 @@ from operating import BRISK
 from test_restore import deposit
 
 
+def copy_folders(lab, voters, tmp_path):
+    return {voter: shutil.copytree(lab.node(voter)["data"], tmp_path / f"copy-{voter}") for voter in voters}
+
+
+def put_back(lab, copies):
+    for voter, copy in copies.items():
+        shutil.rmtree(lab.node(voter)["data"])
+        shutil.move(copy, lab.node(voter)["data"])
+
+
 @pytest.fixture
-def lab(start_lab, tmp_path):
+def handovers():
+    return 0
+
+
+@pytest.fixture
+def lab(start_lab, tmp_path, handovers):
     """Its voters are stopped, and lack write `lab.last`."""
     lab = start_lab(5, settings=BRISK)
     deposit(lab, [1000])
     lab.run("stop", "voters")
-    folders = [lab.node(voter)["data"] for voter in range(3)]
-    copies = [shutil.copytree(folder, tmp_path / f"copy-{voter}") for voter, folder in enumerate(folders)]
+    copies = copy_folders(lab, range(3), tmp_path)
     lab.run("start", "voters")
     lab.run("wait", "all")
     lab.run("stop", "3-4")
+    for _ in range(handovers):
+        eventually(lambda: lab.client().call("PUT", "other", 1))
+        eventually(lambda: tidecast("handover", "--server", lab.address(0), check=False).returncode == 0)
     for amount in (500, 0):
         lab.last = eventually(lambda: lab.client().call("PUT", "balance", amount))
     lab.converge(lab.last)
     lab.run("kill", "0-2")
-    for folder, copy in zip(folders, copies):
-        shutil.rmtree(folder)
-        shutil.move(copy, folder)
+    put_back(lab, copies)
     return lab
 
 
-def assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path):
-    def warnings():
-        return json.loads(tidecast("status", "--json", "--server", lab.address(0)).stdout)["warnings"]
+@pytest.fixture
+def replaced(start_lab, tmp_path):
+    """As `lab`, with five copies from before voter 0 was replaced. Of equal logs, voter 0's stands first."""
+    lab = start_lab(5, settings=BRISK)
+    deposit(lab, [1000])
+    lab.run("kill", "voters")
+    copies = copy_folders(lab, VOTERS, tmp_path)
+    for step in ("start", "voters"), ("wait", "all"), ("wipe", 0), ("start", 0), ("wait", "all"):
+        lab.run(*step)
+    for amount in (500, 0):
+        lab.last = eventually(lambda: lab.client().call("PUT", "balance", amount))
+    lab.converge(lab.last)
+    lab.run("kill", "voters")
+    put_back(lab, copies)
+    return lab
 
-    eventually(lambda: lab.info(0) and "Node 5: it holds acknowledged records" in " ".join(warnings()))
+
+def is_the_replica_named(lab):
+    warnings = json.loads(tidecast("status", "--json", "--server", lab.address(0)).stdout)["warnings"]
+    return "Node 5: it holds acknowledged records" in " ".join(warnings)
+
+
+def elect_without_the_replica(lab):
+    lab.run("partition", 5)
+    lab.run("start", "voters")
+    lab.run("wait", "voters")
+    lab.run("heal")
+
+
+def assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path):
+    eventually(lambda: lab.info(0) and is_the_replica_named(lab))
+    answer = tidecast("status", "--can-stop", 5, "--server", lab.address(0), check=False)
+    assert answer.returncode != 0 and "that the voters lack" in answer.stdout
     assert not lab.info(5)["serving"]
     tidecast("backup", "--last-known", "--server", lab.address(5), tmp_path / "saved")
     assert f"up to {lab.last}." in tidecast("restore", tmp_path / "saved", "--data", tmp_path / "new").stdout
@@ -52,11 +95,15 @@ def test_they_elect_nobody_until_the_operator_gives_the_write_up(lab, tmp_path):
 
 
 def test_a_replica_that_missed_their_election_does_not_follow_them(lab, tmp_path):
-    lab.run("partition", 5)
-    lab.run("start", "voters")
-    lab.run("wait", "voters")
-    lab.run("heal")
+    elect_without_the_replica(lab)
     assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
+
+
+def test_they_elect_no_voter_that_was_replaced_since(replaced, tmp_path):
+    replaced.run("start", "voters")
+    assert_the_replica_is_named_and_keeps_the_write(replaced, tmp_path)
+    eventually(lambda: any("will not lead" in replaced.log(voter) for voter in VOTERS))
+    assert not any(replaced.info(voter)["primary"] for voter in VOTERS)
 
 
 def test_they_lose_nothing_when_no_running_node_knows_better(lab):
