@@ -48,13 +48,17 @@ def lab(start_lab, tmp_path, handovers):
 
 @pytest.fixture
 def replaced(start_lab, tmp_path):
-    """As `lab`, with five copies from before voter 0 was replaced. Of equal logs, voter 0's stands first."""
+    """As `lab`, with five copies from before each voter was replaced."""
     lab = start_lab(5, settings=BRISK)
     deposit(lab, [1000])
     lab.run("kill", "voters")
     copies = copy_folders(lab, VOTERS, tmp_path)
-    for step in ("start", "voters"), ("wait", "all"), ("wipe", 0), ("start", 0), ("wait", "all"):
-        lab.run(*step)
+    lab.run("start", "voters")
+    lab.run("wait", "all")
+    for voter in VOTERS:
+        lab.run("wipe", voter)
+        lab.run("start", voter)
+        lab.run("wait", "all")
     for amount in (500, 0):
         lab.last = eventually(lambda: lab.client().call("PUT", "balance", amount))
     lab.converge(lab.last)
@@ -94,6 +98,7 @@ def test_they_elect_nobody_until_the_operator_gives_the_write_up(lab, tmp_path):
     assert lab.read(5, "balance")[1] == b"1000"
 
 
+@pytest.mark.parametrize("handovers", [0, 3], ids=["earlier-epoch", "later-epoch"])
 def test_a_replica_that_missed_their_election_does_not_follow_them(lab, tmp_path):
     elect_without_the_replica(lab)
     assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
@@ -104,6 +109,11 @@ def test_they_elect_no_voter_that_was_replaced_since(replaced, tmp_path):
     assert_the_replica_is_named_and_keeps_the_write(replaced, tmp_path)
     eventually(lambda: any("will not lead" in replaced.log(voter) for voter in VOTERS))
     assert not any(replaced.info(voter)["primary"] for voter in VOTERS)
+
+
+def test_a_replica_that_missed_the_election_of_a_replaced_voter_is_named(replaced, tmp_path):
+    elect_without_the_replica(replaced)
+    assert_the_replica_is_named_and_keeps_the_write(replaced, tmp_path)
 
 
 def test_they_lose_nothing_when_no_running_node_knows_better(lab):

@@ -92,7 +92,9 @@ bool holds_what_voters_lack(const NodeStatus& node) {
 
 Verdict judge_stop(const Survey& first, const Survey& second, NodeId node, Duration between) {
   if (const NodeStatus* own = second.find(node); own && holds_what_voters_lack(*own))
-    return {false, fmt::format("Node {} holds acknowledged writes that the voters lack: see `tidecast status`.", node)};
+    return {
+        false,
+        fmt::format("Node {} holds acknowledged writes that the voters lack: see `tidecast status`.", node)};
   if (node >= kVoters) {
     if (!second.is_partial && !second.find(node) &&
         std::ranges::count(second.apart, node, &NodeStatus::node) == 0)
