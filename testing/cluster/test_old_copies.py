@@ -1,12 +1,13 @@
 """Three voters start from old copies of their folders, beside a replica that holds a later write."""
 import json
 import shutil
+import time
 
 import pytest
 
 from cluster import VOTERS
 from harness import eventually, open_bug, tidecast
-from operating import BRISK
+from operating import BRISK, status
 from test_restore import deposit
 
 
@@ -123,3 +124,16 @@ def test_they_lose_nothing_when_no_running_node_knows_better(lab):
     balance = lab.read(5, "balance")[1]
     with open_bug("K990"):
         assert balance == b"0"
+
+
+def test_a_late_last_call_of_sound_folders_names_nobody(start_lab):
+    lab = start_lab(6, settings=BRISK)
+    for _ in range(4):
+        lab.run("kill", "voters")
+        lab.run("fault", "--reorder", "0.1", "--reorder-by", "200ms")
+        lab.run("start", "voters")
+        lab.run("wait", "voters")
+        lab.run("heal")
+        lab.run("wait", "all")
+        time.sleep(1)  # For the late frames, and the reports that follow them.
+        eventually(lambda: "voters lack" not in " ".join(status(lab)["warnings"]), 15)
