@@ -200,8 +200,11 @@ def test_a_checkpoint_neither_forks_nor_pauses_its_voter(start_lab):
     def is_checkpointing():
         return any(folder.glob("checkpoint*.tmp"))
 
+    # Few writes make few batches. The padding and parity of many would make a checkpoint due.
     with cluster.client(voter) as client:
-        client.pipeline((("PUT", f"filler{i}", bytes(4000)) for i in range(12_000)), 32)
+        for i in range(200):
+            keys = (f"filler{i}:{j}" for j in range(60))
+            client.call("WRITE", *(word for key in keys for word in ("PUT", key, bytes(4000))))
     with Load(cluster, watch=[voter], via="local") as load:
         assert cluster.info(voter)["checkpoints"] == 0
         eventually(lambda: cluster.call(voter, "PUT", "large", os.urandom(MIB // 4)) and is_checkpointing())

@@ -33,7 +33,7 @@ public final class Values {
   private static void decode(String hex) {
     byte[][] values = {HexFormat.of().parseHex(hex)};
     try {
-      System.out.println(new Reading(Reading.Refusal.NONE, "", 0, 0, values).int64(0, 0));
+      System.out.println(new Reading(Reading.Refusal.NONE, "", 0, null, values, 0).int64(0, 0));
     } catch (TidecastException text) {
       System.out.println("text");
     }
