@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIDECAST, eventually, open_bug, tidecast
+from harness import TIDECAST, eventually, tidecast
 from test_archive import changes
 from test_recover import deposit_on
 from test_restore import deposit

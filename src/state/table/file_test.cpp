@@ -104,7 +104,10 @@ TEST_F(TableFileTest, AReaderOfAPausedNodeRefusesAndThenFollowsIt) {
   EXPECT_THAT(reader.read({"key"}).values, ElementsAre("value"));
 
   // Neither process reads again, and both must give the dead node's memory back.
-  EXPECT_EQ(in_child([&] { return ::kill(node, SIGKILL) == 0 && (kThreadSanitizer || comes_to_map_no_table()) ? 0 : 1; }), 0);
+  EXPECT_EQ(in_child([&] {
+              return ::kill(node, SIGKILL) == 0 && (kThreadSanitizer || comes_to_map_no_table()) ? 0 : 1;
+            }),
+            0);
   EXPECT_TRUE(comes_to_map_no_table());
   ::waitpid(node, nullptr, 0);
 }
