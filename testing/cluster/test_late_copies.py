@@ -53,3 +53,13 @@ def test_the_forgets_of_a_pool_turn_none_of_its_connections_away(lab):
         client.call(*client.once("job", 1), *FILL)
         client.call("WRITE", "FORGET", "job")
     assert position(lab) == int64(600)
+
+
+def test_a_new_primary_fences_a_late_copy(lab):
+    standby = (lab.primary() + 1) % 5
+    slow, client = lab.client(standby), lab.client()
+    fill = (*client.once("job", 1), *FILL)
+    client.pipeline([fill, ("WRITE", "FORGET", "job")])
+    client.call("HANDOVER", standby)
+    assert refusal(slow, *fill).startswith("FENCED 0 unknown")
+    assert position(lab) == int64(100)

@@ -80,11 +80,17 @@ Clauses reserve_under_stored_bound(Random& random) {
   return clauses;
 }
 
+// Few random bytes are an integer, so this puts one anywhere in a record.
+Clause patch_integer(Random& random) {
+  return {Verb::patch, any_record(random), skewed(random, 400), 8, any_seed(random) >> 10};
+}
+
 // Either may be missing, too short, text, or just changed.
 Clauses compare_records(Random& random) {
   const Verb verb = random.chance(0.5) ? Verb::at_most_key : Verb::at_least_key;
-  return {change_record(random),
-          {verb, any_record(random), skewed(random, 400), skewed(random, 400), any_record(random)}};
+  const Clause value = patch_integer(random), bound = patch_integer(random);
+  const Clause compare{verb, value.key, value.offset, bound.offset, bound.key};
+  return random.chance(0.8) ? Clauses{value, bound, compare} : Clauses{change_record(random), compare};
 }
 
 Clauses many_small_puts(Random& random) {
@@ -98,14 +104,14 @@ Clauses many_small_puts(Random& random) {
 Clauses mistake_text(Random& random) {
   constexpr std::int64_t kZeros = 0x3030303030303030;
   const Key key = any_record(random);
-  const std::int64_t start = kZeros + below(random, 10) - (random.chance(0.5) ? 0x18 : 0);
+  const std::int64_t start = (random.chance(0.5) ? kZeros : (std::int64_t{1} << 53) - 8) + below(random, 10);
   return {{Verb::put, key, 0, sizeof start, start},
           {random.chance(0.5) ? Verb::add : Verb::at_least, key, 0, 0, below(random, 16)}};
 }
 
-// Few random bytes are an integer, so this puts one anywhere in a record. The sum may leave the range.
+// The sum may leave the range.
 Clauses add_within_record(Random& random) {
-  const Clause patch{Verb::patch, any_record(random), skewed(random, 400), 8, any_seed(random) >> 10};
+  const Clause patch = patch_integer(random);
   return {patch, {Verb::add, patch.key, patch.offset, 0, any_seed(random) >> 10}};
 }
 
