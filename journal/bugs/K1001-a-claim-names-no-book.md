@@ -18,7 +18,7 @@ A claim is a sequence number, and is the one that still travels [without its boo
 ## Fix
 
 None has been tried. `to_claim` should take `book:number`, and refuse a bare claim from 2^49 on, as `BookCheck` does for `UNCHANGED`. Both claimants must then send the book.
-`BookCheck` cannot serve as it is. It calls an inherited number foreign while the table refuses reads, which only fails a guard, but would tell a resent write that it was never applied.
+Since [K1090](K1090-inherited-guard-fails-in-a-fail-over.md), `BookCheck` calls an inherited number foreign only if the table cannot be read at all. For a claim, that would tell a resent write that it was never applied.
 
 ## Test
 

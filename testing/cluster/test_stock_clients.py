@@ -1,4 +1,6 @@
 """What stock Redis clients need of a node, beyond the data commands."""
+import socket
+
 import pytest
 import redis
 
@@ -92,3 +94,15 @@ def test_the_replication_section_names_roles_as_redis_does(lab):
     stock = [redis.Redis("127.0.0.1", lab.node(node)["port"]) for node in (0, 1, 5)]
     assert [node.info("replication")["role"] for node in stock] == ["master", "slave", "slave"]
     assert [node.info()["role"] for node in stock] == ["primary", "standby", "replica"]
+
+
+def test_a_library_may_name_itself_before_its_login(start_lab, tmp_path):
+    passwords, password = tmp_path / "passwords", "ab" * 24
+    passwords.touch(0o600)
+    passwords.write_text(f"desk write {password}\n")
+    lab = start_lab(4, settings={"clients.passwords_file": passwords})
+    with socket.create_connection(("127.0.0.1", lab.node(lab.primary())["port"]), timeout=60) as link:
+        link.sendall(f"CLIENT SETINFO lib-name node-redis\nCLIENT ID\nAUTH desk {password}\n"
+                     "PATIENCE 3000000\nPUTINT n 250\nREAD n\nQUIT\n".encode())
+        named, refused, *_, read, _ = link.makefile("rb").read().splitlines()
+    assert named == b"+OK" and refused.startswith(b"-NOAUTH") and b"+bytes" in read

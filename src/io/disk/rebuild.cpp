@@ -177,6 +177,29 @@ void note_later_promotions(StoredLog& old, log::Point& point) try {
 } catch (const wal::Damage&) {  // NOLINT(bugprone-empty-catch): the voters then wait for their date.
 }
 
+// The cluster that made the state at `point`. A checkpoint names none, and a voter's log may go on through a
+// recovery into another than the backup's.
+ClusterId cluster_at(const log::Point& point, StoredLog& old, Epoch newest, ClusterId backed_up) {
+  ClusterId found;
+  if (!log::spans_restore(point.epoch, newest)) {
+    found = old.cluster();
+  } else {
+    try {
+      old.for_each_record(
+          point.sequence,
+          [&](const log::Record& record) {
+            if (!log::spans_restore(point.epoch, record.header.epoch)) return true;
+            if (!log::spans_restore(point.epoch, record.header.previous_epoch))
+              found = log::restored_book(record);
+            return false;
+          },
+          [](Sequence, const log::RecordHeader&) { return true; });
+    } catch (const wal::Damage&) {  // NOLINT(bugprone-empty-catch): that part of the log is left out.
+    }
+  }
+  return found ? found : backed_up;
+}
+
 using Misfits = writes::Applier::Misfits;
 
 // It shows only once the table holds part of it.
@@ -297,9 +320,10 @@ Rebuilt restore(const RestoreOptions& options) {
   if (!options.warm) point.capacity = 0;  // The new cluster's voters set their own.
   seen.time = std::max(seen.time, modified(options.backup));
   const Sequence committed = old ? last_sure(*old, backed_up, point.sequence) : backed_up;
-  const OpeningRecord opening = options.warm ? make_seed_opening(point, seen)
-                                             : make_opening(point, site.book_or(backup.cluster()), committed,
-                                                            seen, options.ignores_dates);
+  const ClusterId cluster = old ? cluster_at(point, *old, seen.epoch, backup.cluster()) : backup.cluster();
+  const OpeningRecord opening =
+      options.warm ? make_seed_opening(point, seen)
+                   : make_opening(point, site.book_or(cluster), committed, seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
   snapshot::write_still(table, point, [&](Bytes bytes) { checkpoint.append(bytes); });

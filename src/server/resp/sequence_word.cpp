@@ -3,6 +3,7 @@
 #include "base/books.hpp"
 #include "feed/source.hpp"
 #include "resp/words.hpp"
+#include "table/viewer.hpp"
 
 namespace tidecast::resp {
 
@@ -19,7 +20,13 @@ std::optional<std::uint64_t> BookCheck::to_own(std::string_view word) const {
   const ClusterId own = source ? source->book() : ClusterId{};
   if (is_of_book(number, own.value)) return number;
   if (!own) fail("STALE starting 0");
-  return reader->read_after(number, Words{}) ? std::optional(number.value) : std::nullopt;
+  // What a book has inherited never changes, so a stale table tells it as well as a current one.
+  table::Viewer viewer(*table);
+  const Instant end = Clock::now() + 1ms;
+  Reading reading;
+  do reading = viewer.read(Instant::min(), number, {});
+  while (reading.reason == table::Viewer::kBusy && Clock::now() < end);
+  return reading ? std::optional(number.value) : std::nullopt;
 }
 
 }  // namespace tidecast::resp

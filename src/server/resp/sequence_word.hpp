@@ -2,6 +2,7 @@
 // writes.
 #pragma once
 
+#include "table/view.hpp"
 #include "tidecast/reader.hpp"
 
 namespace tidecast::feed {
@@ -24,7 +25,7 @@ struct BookCheck {
   std::optional<std::uint64_t> to_own(std::string_view word) const;
 
   const feed::Source* source = nullptr;
-  Reader* reader = nullptr;
+  const table::View* table = nullptr;
 };
 
 }  // namespace tidecast::resp

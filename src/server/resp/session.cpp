@@ -165,7 +165,11 @@ Wait Session::dispatch(Words words) {
     if (is(words[0], "POST") || is(words[0], "HOST:")) quitting_ = true;
     reject_unknown(words[0]);
   }
-  if (!(found->role <= role_)) {
+  // A library may name itself before its login, and ignores a refusal. The name only takes rights away.
+  const auto names_library = [&] {
+    return words.size() == 4 && is(words[0], "CLIENT") && is(words[1], "SETINFO");
+  };
+  if (!(found->role <= role_) && !names_library()) {
     if (!context_.credentials->passwords) {
       fail(
           "NOPERM this node has no passwords_file, so only its own user and root may write, and table_group "

@@ -126,6 +126,7 @@ struct Build {
   const Scope& scope;
   const BookCheck& books;
   writes::WriteEncoder encoder;
+  bool has_foreign = false;  // A guard's number is of another book, and is encoded as its complement.
 
   // Each kind of clause gets its own code, with only the checks that apply to it.
   template <std::size_t... kIndex>
@@ -144,8 +145,11 @@ struct Build {
     }
     writes::Clause clause;
     fill(clause, grammar.verb, words);
-    // Another book's fails as a guard, so that the resend of a write which was kept still gets its outcome.
-    if (grammar.verb == Verb::unchanged) clause.number = books.to_own(words[2]).value_or(kMaxSequence);
+    if (grammar.verb == Verb::unchanged) {
+      const std::optional<std::uint64_t> own = books.to_own(words[2]);
+      clause.number = own ? *own : ~std::min<std::uint64_t>(to_sequence(words[2]).value, kMaxSequence);
+      has_foreign |= !own;
+    }
     const std::int64_t number =
         grammar.is_number ? to_number(clause.bytes, "an int64", -kMaxInteger, kMaxInteger) : 0;
     if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
@@ -171,6 +175,24 @@ struct Build {
   }
 };
 
+// Another book's number fails its guard. The write's hash still covers the number as it was sent, so that the
+// resend of a write which was kept gets its outcome.
+[[gnu::cold]] Bytes finish_with_foreign(writes::WriteEncoder encoder, std::byte* room) {
+  std::vector<std::byte*> numbers;
+  const std::byte* const end = room + encoder.finish().size();
+  for (std::byte* at = room; at != end;) {
+    const writes::EncodedClause clause(at);
+    if (clause.verb() == Verb::unchanged && clause.number() < 0) {
+      numbers.push_back(at + offsetof(writes::ClauseHead, number));
+      store_at<std::int64_t>(numbers.back(), ~clause.number());
+    }
+    at += clause.end() - at;
+  }
+  const Bytes write = encoder.finish();
+  for (std::byte* const number : numbers) store_at<std::int64_t>(number, kMaxSequence);
+  return write;
+}
+
 // Each clause may come with a load, and so may the one that is too many.
 constexpr std::size_t kRoomBytes =
     kMaxWriteBytes + (2 * kMaxClauses + 1) * writes::WriteEncoder::kMostFraming;
@@ -186,7 +208,7 @@ Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope) {
     if (!build.take_any(std::make_index_sequence<kClauses.size()>()))
       fail("ERR unknown clause {} at index {}", quote(build.words[0]), tally.clauses);
   }
-  return build.encoder.finish();
+  return build.has_foreign ? finish_with_foreign(build.encoder, room_.get()) : build.encoder.finish();
 }
 
 bool is_clause(std::string_view word) {

@@ -1,0 +1,80 @@
+"""The numbers that a restored or recovered book has taken over stay good."""
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import eventually, tidecast
+from test_books import KEY, PATTERNS, fates, restore, write
+from test_restore import RECOVER_ALONE, back_up, lose_voters, start_voters
+
+
+def restore_with_a_kept_number(lab, tmp_path):
+    lab.client().call("PUT", "old", "v")
+    kept = write(lab, "kept")
+    request = (*lab.client().once("job", 1), "UNCHANGED", "old", kept.text, "PUT", "order", 1)
+    outcome = lab.client().call(*request)
+    lab.converge(lab.client().call("PUT", "later", 1))
+    back_up(lab, tmp_path / "backup")
+    restore(lab, tmp_path / "backup", tmp_path / "old")
+    return kept, request, outcome
+
+
+def test_a_kept_write_that_is_sent_again_gets_its_outcome(start_lab, tmp_path):
+    lab = start_lab(5)
+    kept, request, outcome = restore_with_a_kept_number(lab, tmp_path)
+    # The second is as if the cluster did not know the book that it came from.
+    unknown = tuple(f"{0xdead:016x}:{int(kept)}" if word == kept.text else word for word in request)
+    assert lab.client().pipeline([request, unknown]) == [outcome, outcome]
+
+
+def test_a_guard_holds_while_the_primary_refuses_reads(start_lab, tmp_path):
+    lab = start_lab(5, settings={"timers.staleness": "50ms", "timers.scale": 20, "timers.heartbeat": "5ms"})
+    kept, request, outcome = restore_with_a_kept_number(lab, tmp_path)
+    client, primary = lab.client(), lab.primary()
+    standbys = [lab.node(node)["pid"] for node in range(5) if node != primary]
+    for pid in standbys:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.15)
+    client.send(*request)
+    client.send("WRITE", "UNCHANGED", "old", kept.text, "PUT", "order", 2)
+    time.sleep(0.02)
+    for pid in standbys:
+        os.kill(pid, signal.SIGCONT)
+    again, fresh = client.receive(), client.receive()
+    assert again == outcome and isinstance(fresh, int), (again, fresh)
+
+
+def recover(lab, aside):
+    folders = lose_voters(lab, aside)
+    shutil.move(aside / "0", folders[0])
+    tidecast(*RECOVER_ALONE, "--data", folders[0])
+    start_voters(lab, folders)
+    lab.run("wait", "all")
+
+
+@pytest.mark.parametrize("way", ["from_a_checkpoint", "through_a_recovery", "up_to_a_recovery"])
+def test_a_restore_names_the_book_of_its_last_write(start_lab, tmp_path, way):
+    lab = start_lab(5, settings={"find.patterns": PATTERNS, "storage.checkpoint_after": "4MiB"})
+    lab.converge(lab.client().call("PUT", "old", "v"))
+    source = tmp_path / "backup"
+    if way == "from_a_checkpoint":
+        lab.client().pipeline([("PUT", "pad", os.urandom(20000)) for _ in range(500)])
+        eventually((Path(lab.node(0)["data"]) / "checkpoint").exists)
+        source = tmp_path / "old/0/checkpoint"
+    else:
+        back_up(lab, source)
+        recover(lab, tmp_path / "first")
+    kept = write(lab, "kept")
+    for _ in range(3):
+        lab.converge(lab.client().call("PUT", "later", 1))
+    until = ()
+    if way == "up_to_a_recovery":
+        recover(lab, tmp_path / "second")
+        until = ("--until", int(kept))
+    restore(lab, source, tmp_path / "old", "--log", tmp_path / "old/0", *until)
+    assert lab.read(5, KEY)[1] == b"kept"
+    assert fates(lab, kept) == {"served"}
