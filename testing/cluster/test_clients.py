@@ -225,7 +225,7 @@ def test_a_risk_check_blocks_on_a_limit_that_is_text_and_stops_once_fenced(lab, 
                                    "PUTINT", "limit:2", 1000, "PUTINT", "exposure:2", 0))
     program = cpp / "examples/build/risk_check"
     older, newer = (spawn(program, lab.node(node)["table"], lab.address(node), "desk") for node in (5, 6))
-    assert answer(older, "1 999999999999999").startswith("BLOCK the value has text")
+    assert answer(older, "1 999999999999999").startswith("BLOCK the value at that offset is text")
     for line in ("2 1,000,000", "2 5e6", "2 2_500", "2 1 000", "2 1.5", "2", "2 99999999999999999999"):
         assert answer(older, line).startswith("BLOCK expected ACCOUNT AMOUNT")
     assert answer(older, "2 1") == answer(newer, "2 400") == "APPROVE\n"
