@@ -1,6 +1,7 @@
 #include "table/door.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -32,6 +33,9 @@ Door::Door(const std::string& file, const Fd& model, const Handout& handout)
   }
   thread_ = start_thread("table door", {}, [this, &handout](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
+      // To wait in accept4() would hold a descriptor's number that /proc does not show.
+      pollfd knock{listener_.get(), POLLIN, 0};
+      ::poll(&knock, 1, -1);
       if (const Fd reader(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)); reader) {
         handout.send(reader.get());
       } else {
