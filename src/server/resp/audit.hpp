@@ -1,6 +1,6 @@
 #pragma once
 
-#include <spdlog/common.h>
+#include <spdlog/async_logger.h>
 
 #include <map>
 #include <mutex>
@@ -8,13 +8,6 @@
 
 #include "base/address.hpp"
 #include "base/clock.hpp"
-
-namespace spdlog {
-class logger;
-namespace details {
-class thread_pool;
-}
-}  // namespace spdlog
 
 namespace tidecast::resp {
 

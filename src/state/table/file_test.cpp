@@ -88,6 +88,33 @@ TEST_F(TableFileTest, ItIsOpenedThroughALinkOrALongPath) {
   EXPECT_TRUE(Reader::open(file).read({"key"}));
 }
 
+TEST_F(TableFileTest, AReaderLeavesAloneTheFilesThatHaveTakenItsDescriptors) {
+  Table table(file, kCapacity);
+  fill(table, "value");
+  std::optional reader = Reader::open(file);
+  const auto as_daemon = [&] {
+    constexpr int kFirst = 3, kEnd = 200;
+    const int own = ::open((folder / "own").c_str(), O_WRONLY | O_CREAT, 0600);
+    if (own < 0) return 2;
+    for (int number = kFirst; number < kEnd; ++number) ::dup2(own, number);
+    reader.reset();
+    for (int number = kFirst; number < kEnd; ++number) {
+      if (::lseek(number, 0, SEEK_END) != 0) return 1;
+    }
+    return 0;
+  };
+  EXPECT_EQ(in_child(as_daemon), 0);
+}
+
+TEST_F(TableFileTest, NoCoreDumpHoldsIt) {
+  const Table table(file, kCapacity);
+  std::ifstream mappings("/proc/self/smaps");
+  std::string line;
+  while (std::getline(mappings, line) && line.find("tidecast-table") == std::string::npos) continue;
+  while (std::getline(mappings, line) && !line.starts_with("VmFlags:")) continue;
+  EXPECT_THAT(line, testing::HasSubstr(" dd"));
+}
+
 TEST_F(TableFileTest, AReaderOfAPausedNodeRefusesAndThenFollowsIt) {
   const pid_t node = ::fork();
   if (node == 0) {

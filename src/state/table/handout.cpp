@@ -91,6 +91,7 @@ void Addresses::cover(std::span<const Fd> pieces) const {
       throw std::system_error(errno, std::generic_category(), "cannot map the table");
   }
   ::madvise(start_, size_, MADV_HUGEPAGE);
+  ::madvise(start_, size_, MADV_DONTDUMP);  // A core dump should not hold every account.
 }
 
 // Not through mmap(), which the thread sanitizer takes for a store to every byte.

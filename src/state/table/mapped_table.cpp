@@ -2,7 +2,8 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <map>
@@ -37,6 +38,12 @@ void resume_all_in_child() {
 // have.
 [[maybe_unused]] const int kForkHandlers =
     pthread_atfork([] { mapping.lock(); }, [] { mapping.unlock(); }, resume_all_in_child);
+
+std::pair<dev_t, ino_t> file_at(const Fd& number) {
+  struct stat status{};
+  ::fstat(number.get(), &status);
+  return {status.st_dev, status.st_ino};
+}
 
 void check(const Identity& identity, const std::string& file) {
   if (identity.magic != Identity::kMagic) throw std::runtime_error(file + " is not a Tidecast table");
@@ -114,26 +121,37 @@ MappedTable::MappedTable(const Label& label, Condition reason) : MappedTable(lab
 
 MappedTable::MappedTable(Handout handout) : MappedTable(handout.label) {
   life_ = std::move(handout.life);
+  life_file_ = file_at(life_);
   addresses_.cover(handout.pieces);
-  // A reader's core dump should not hold every account.
-  ::madvise(addresses_.data(), addresses_.size(), MADV_DONTDUMP);
   if (const int cause = watch_node())
     throw std::system_error(cause, std::generic_category(), "cannot watch the table's node");
 }
 
 MappedTable::~MappedTable() {
+  disown_lost_numbers();
   if (!watcher_) return;
-  ::eventfd_write(stop_.get(), 1);
+  is_ending_ = true;
+  ::shutdown(stop_.get(), SHUT_RDWR);
   ::pthread_join(*watcher_, nullptr);
 }
 
+// A program that becomes a daemon closes every descriptor, and its own files then take those numbers.
+void MappedTable::disown_lost_numbers() noexcept {
+  if (file_at(life_) != life_file_) life_.release();
+  if (file_at(stop_) != stop_file_) stop_.release();
+}
+
 int MappedTable::watch_node() noexcept {
-  stop_ = Fd(::eventfd(0, EFD_CLOEXEC));
+  disown_lost_numbers();
+  if (!life_) return EBADF;
+  stop_ = Fd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (!stop_) return errno;
+  stop_file_ = file_at(stop_);
   const auto watch = [](void* argument) -> void* {
     auto& table = *static_cast<MappedTable*>(argument);
     std::array<pollfd, 2> ends{{{.fd = table.life_.get()}, {.fd = table.stop_.get(), .events = POLLIN}}};
-    while (::poll(ends.data(), ends.size(), -1) < 0 && errno == EINTR) continue;
+    constexpr int kLookMs = 1000;  // Nothing else wakes it once the program has closed `stop_`.
+    while (!table.is_ending_ && ::poll(ends.data(), ends.size(), kLookMs) <= 0) continue;
     table.let_go(table.view_.header().condition);
     return nullptr;
   };

@@ -45,6 +45,7 @@ class MappedTable {
   explicit MappedTable(const Label& label);
   // Returns an errno, or 0.
   int watch_node() noexcept;
+  void disown_lost_numbers() noexcept;
   void let_go(Condition reason) noexcept;
 
   const Label label_;
@@ -54,6 +55,8 @@ class MappedTable {
   Addresses addresses_;
   View view_;
   Fd life_, stop_;
+  std::pair<dev_t, ino_t> life_file_, stop_file_;
+  std::atomic<bool> is_ending_{false};
   std::optional<pthread_t> watcher_;
 };
 

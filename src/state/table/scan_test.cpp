@@ -151,22 +151,28 @@ TEST(Scan, TakesNoValueForAnEntryWhenAPageChangesClass) {
   Table other(4096);
   ASSERT_TRUE(other.put(user("forged"), {}, {1}));
   const View::Place forged = other.view().locate(user("forged"));
-  // Once this value opens the page, the image lies where the third of its small cells was.
+  // Once this value opens the page, the image lies where one of its small cells was.
   Buffer value(4096);
   const std::size_t start = room_for_line_sums(Heap::cell_size(Heap::class_of(value.size() + 2 * kBlock)));
-  const std::size_t first = room_for_line_sums(Heap::kLeastCell), third = first + 2 * Heap::kLeastStride;
-  std::memcpy(&value[third - start - Shape::of(Space::user, 1, 0).value_offset()],
-              other.view().at(forged.offset), forged.shape.entry_size());
+  const std::size_t first = room_for_line_sums(Heap::kLeastCell);
+  const std::size_t value_start = start + Shape::of(Space::user, 1, 0).value_offset();
+  const std::size_t before = (value_start - first) / Heap::kLeastStride + 1;
+  const std::size_t at = first + before * Heap::kLeastStride - value_start;
+  ASSERT_LT(at, value.size() - forged.shape.entry_size());
+  std::memcpy(&value[at], other.view().at(forged.offset), forged.shape.entry_size());
+  std::vector<std::string> keys(before);
+  for (std::size_t key = 0; key < before; ++key) keys[key].assign(key + 1, 'a');
+  keys.insert(keys.end(), {"b", "c"});
 
   // It holds that value only once it has no small cells.
   Table table(Table::cost(1, value.size()) * 4 / 9 + 10);
-  for (const char* key : {"a", "aa", "b", "c"}) ASSERT_TRUE(table.put(user(key), {}, {1}));
+  for (const std::string& key : keys) ASSERT_TRUE(table.put(user(key), {}, {1}));
   const std::uint64_t page = table.view().locate(user("a")).offset - first;
   std::vector<std::string> seen;
   scan_all(table, [&](const BareKey& key, const Entry&) {
     seen.emplace_back(key.bytes);
     if (key.bytes != "c") return;
-    for (const char* each : {"c", "b", "aa", "a"}) table.remove(user(each), {2});
+    for (; !keys.empty(); keys.pop_back()) table.remove(user(keys.back()), {2});
     EXPECT_TRUE(table.put(user("d"), value, {2}));
     EXPECT_EQ(table.view().locate(user("d")).offset, page + start);
   });

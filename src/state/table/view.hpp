@@ -176,14 +176,15 @@ class View {
   // The start of a whole record, with no branch on its size. The processor's own prefetcher takes over in a
   // longer run.
   template <bool kForWriting = false>
-  [[gnu::always_inline]] void prefetch_record(std::uint64_t offset, std::size_t size) const {
+  [[gnu::always_inline]] void prefetch_record(std::uint64_t offset, std::size_t size,
+                                              std::size_t before = 0) const {
     constexpr std::size_t kSteps = 8;
     const std::size_t last = std::min(size - 1, kSteps * kCacheLine);
-    const std::byte* line = at(offset);
+    const std::byte* line = at(offset) - before;
 #pragma GCC unroll 8
     for (std::size_t step = 0; step < kSteps; ++step, line += (last + kSteps - 1) / kSteps)
       __builtin_prefetch(line, kForWriting);
-    __builtin_prefetch(at(offset + last), kForWriting);
+    __builtin_prefetch(at(offset + last) - before, kForWriting);
   }
 
   template <bool kForWriting = false>
@@ -202,7 +203,7 @@ class View {
     constexpr std::size_t kFieldBytes = 32;
     const std::size_t head = kKeyOffset + round_up(key_size, kBlock);
     if (value_offset == 0 && size >= kUsualValue)
-      return prefetch_record(entry - sizeof(Check), sizeof(Check) + head + kUsualValue);
+      return prefetch_record(entry, sizeof(Check) + head + kUsualValue, sizeof(Check));
     const std::uint64_t start = entry + head + std::min(value_offset, kMaxValueBytes - kUsualValue);
     __builtin_prefetch(at(entry) - kUsualLineSumBytes);
     __builtin_prefetch(at(entry) + kCacheLine - 1);
