@@ -25,6 +25,20 @@ void Writer::watch_primary() {
   witness_.watch(pipe_.server().address, info.number("epoch"), info.text("cluster_id"));
 }
 
+std::uint64_t Writer::insist(std::initializer_list<std::string_view> command) {
+  for (;; pipe_ = connect_to_primary(setup_.servers), watch_primary()) {
+    try {
+      pipe_.command(command);
+      const Reply& reply = pipe_.await();
+      if (!reply.is_error()) return parse_integer(reply.text);
+      if (!reply.text.starts_with("NOTPRIMARY") && !reply.text.starts_with("UNKNOWN"))
+        fail("the primary refused to claim or forget the benchmark's name: {:?}", reply.text);
+    } catch (const ConnectionLost&) {
+      continue;
+    }
+  }
+}
+
 bool Writer::step(Instant now, std::uint64_t due) {
   try {
     if (sent_ == acknowledged_) heard_ = now;

@@ -29,7 +29,7 @@ class Writer {
   bool step(Instant now, std::uint64_t due);
 
   // Call once all is acknowledged.
-  virtual void finish(std::span<const Server> /*servers*/) {}
+  virtual void finish() {}
 
   std::uint32_t lane() const { return setup_.lane; }
   // Any thread: for how long writes that were due have waited for room().
@@ -45,6 +45,10 @@ class Writer {
 
   // `repeatable`: whether a write with an unknown outcome may be sent again.
   Writer(Setup setup, bool repeatable);
+
+  // Sends a command that is safe to send again, while no write is unanswered. A node deals connections to its
+  // threads in turn, so a second connection for each writer would leave every other thread idle.
+  std::uint64_t insist(std::initializer_list<std::string_view> command);
 
   // How many more may go now.
   virtual std::uint64_t room(std::uint64_t in_flight) const = 0;

@@ -42,18 +42,6 @@ class Loader final : public Writer {
   TradingRecord record_;
 };
 
-// For a command that is safe to send again.
-std::uint64_t insist(std::span<const Server> servers, std::initializer_list<std::string_view> command) {
-  for (;;) {
-    Pipe pipe = connect_to_primary(servers);
-    pipe.command(command);
-    const Reply& reply = pipe.await();
-    if (!reply.is_error()) return parse_integer(reply.text);
-    if (!reply.text.starts_with("NOTPRIMARY") && !reply.text.starts_with("UNKNOWN"))
-      fail("the primary refused to claim or forget the benchmark's name: {:?}", reply.text);
-  }
-}
-
 }  // namespace
 
 std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load) {
@@ -74,14 +62,14 @@ void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumb
   }
 }
 
-PlanWriter::PlanWriter(const Setup& setup, const Plan& plan, bool once)
-    : Writer(setup, once),
+PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
+    : Writer(std::move(setup), once),
       plan_(plan),
       client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : ""),
-      encoder_(plan, lane(), client_, once ? insist(setup.servers, {"CLAIM", client_, "0", "1"}) : 0) {}
+      encoder_(plan, lane(), client_, once ? insist({"CLAIM", client_, "0", "1"}) : 0) {}
 
-void PlanWriter::finish(std::span<const Server> servers) {
-  if (!client_.empty()) insist(servers, {"WRITE", "FORGET", client_});
+void PlanWriter::finish() {
+  if (!client_.empty()) insist({"WRITE", "FORGET", client_});
 }
 
 std::uint64_t PlanWriter::room(std::uint64_t in_flight) const {

@@ -18,9 +18,9 @@ void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumb
 // One lane of the plan, for Tidecast.
 class PlanWriter final : public Writer {
  public:
-  PlanWriter(const Setup& setup, const Plan& plan, bool once);
+  PlanWriter(Setup setup, const Plan& plan, bool once);
   // Drops this run's ONCE record, which would never expire.
-  void finish(std::span<const Server> servers) override;
+  void finish() override;
 
  private:
   std::uint64_t room(std::uint64_t in_flight) const override;

@@ -3,6 +3,7 @@ import json
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cluster import VOTERS, Cluster
@@ -39,6 +40,21 @@ def test_readers_take_turns_with_crowded_replicas(start_lab):
     core = max(os.sched_getaffinity(0))
     lab = start_lab(6, "--idle", "yield", "--cores", core, "--share-session", "--nice", 0)
     assert bench("--dir", lab.dir, "--reader-cores", core)["reads_per_s"] > 0
+
+
+def test_numbered_writers_use_every_client_thread(start_lab):
+    lab = start_lab(5, settings={"clients.threads": 2})
+    threads = [task for task in Path("/proc", str(lab.node(lab.primary())["pid"]), "task").iterdir()
+               if (task / "comm").read_text() == "clients\n"]
+
+    def processor_times():
+        return [int((thread / "schedstat").read_text().split()[0]) for thread in threads]
+
+    before = processor_times()
+    tidecast("bench", "--dir", lab.dir, "--once", "--connections", 8, "--keys", 100, "--writes", 20000,
+             "--reads", 100, "--seconds", 1)
+    least, most = sorted(now - then for now, then in zip(processor_times(), before))
+    assert least > most / 4
 
 
 def test_a_paced_load_is_whole_and_never_early(lab):
