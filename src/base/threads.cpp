@@ -22,6 +22,14 @@ void place_thread(const char* name, std::span<const int> cores) {
 // On Linux, a nice value belongs to one thread. Raising it cannot fail.
 void lower_priority() { std::ignore = nice(5); }
 
+std::error_code raise_priority() {
+  const sched_param none{};
+  // This fails only for a real-time thread, on which a nice value has no effect.
+  std::ignore = sched_setscheduler(0, sched_getscheduler(0) | SCHED_RESET_ON_FORK, &none);
+  errno = 0;  // A new value of -1 is no failure.
+  return {nice(-5) == -1 ? errno : 0, std::system_category()};
+}
+
 std::vector<int> allowed_cores() {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) fail_errno("cannot list this process's cores");

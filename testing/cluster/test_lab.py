@@ -46,6 +46,20 @@ def assert_gone(status):
     assert str(Path(status["key_file"]).parent) not in Path("/proc/mounts").read_text()
 
 
+@NEEDS_ROOT
+def test_the_thread_of_a_sleeping_node_goes_before_its_others(start_lab):
+    lab = start_lab(4, settings={"4:idle": "yield"})
+
+    def lead(node):
+        pid = lab.node(node)["pid"]
+        # A thread's id names that thread alone.
+        nice = {task.read_text().strip(): os.getpriority(os.PRIO_PROCESS, int(task.parent.name))
+                for task in Path(f"/proc/{pid}/task").glob("*/comm")}
+        return min(nice["log"], nice["clients"]) - os.getpriority(os.PRIO_PROCESS, pid)
+
+    assert [lead(node) for node in range(5)] == [5, 5, 5, 5, 0]
+
+
 def test_status_describes_each_node(lab):
     nodes = lab.status()["nodes"]
     assert [node["node"] for node in nodes] == list(range(7))
