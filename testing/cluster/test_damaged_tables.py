@@ -170,19 +170,20 @@ def with_check(head, check):
     return struct.pack("<QII", written ^ bits << 16, sizes, check)
 
 
-def forge_old_value(cluster, check_bits=64):
+def forge_old_value(cluster, check_bits=64, longer="blocked", shorter=""):
     """The primary gets an old, longer value back, forged to pass the shadow and so many bits of its check."""
     lab = cluster.lab
     with lab.client() as client, mapped_table(cluster, cluster.await_primary()) as table:
-        lab.converge(client.call("WRITE", "PUT", "cut", "blocked", "PUT", "kept", "value"))
+        lab.converge(client.call("WRITE", "PUT", "cut", longer, "PUT", "kept", "value"))
         entry = table.find(b"cut\0") - 16
-        (line_sum, rest), old = struct.unpack("<QQ", table[entry - 16:entry]), table[entry:entry + 48]
-        lab.converge(client.call("PUT", "cut", ""))
+        end = entry + 48 + len(longer) // 16 * 16
+        (line_sum, rest), old = struct.unpack("<QQ", table[entry - 16:entry]), table[entry:end]
+        lab.converge(client.call("PUT", "cut", shorter))
         head = with_check(old[:16], *struct.unpack("<I", table[entry + 12:entry + 16]))
         if check_bits == 64:
             for number in (old, head):
                 rest ^= int.from_bytes(2 * number[:4], "little")
-        table[entry - 16:entry + 48] = struct.pack("<QQ", line_sum, rest) + head + old[16:]
+        table[entry - 16:end] = struct.pack("<QQ", line_sum, rest) + head + old[16:]
 
 
 def commit_a_misfit(cluster, once=False):
@@ -249,3 +250,25 @@ def test_restore_and_changes_leave_out_a_write_that_the_cluster_left_out(start_l
     assert f"Write {misfit} " in restored.stderr
     start_voters(lab, folders)
     assert lab.read(0, "cut", "kept")[1:] == [b"", b"value"]
+
+
+@pytest.mark.parametrize("rows_after", [10, 1000])
+def test_no_import_is_done_without_a_write_that_was_left_out(start_lab, tmp_path, rows_after):
+    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
+    lab, book, row = cluster.lab, tmp_path / "book.csv", "b" * 39 + "!"
+    rows = [f"row:{number},v\n" for number in range(255 + rows_after)]
+    book.write_text("".join(["key,value\n", *rows[:200], f"cut,{row}\n", *rows[200:]]))
+
+    def load(*options):
+        return tidecast("import", book, "--rows", len(rows) + 1, "--server", lab.address(0), *options,
+                        check=False)
+
+    forge_old_value(cluster, longer="b" * 40, shorter="b" * 39)
+    assert load().returncode == 1
+    eventually(lambda: "patches bytes that" in lab.log(5))
+    if (again := load()).returncode != 0:
+        assert "give --restart" in again.stderr
+        assert load("--restart").returncode == 0
+    lab.converge()
+    with cluster.reader(0, "resp") as reader:
+        assert (first_served(reader, "cut"), first_served(reader, "row:199")) == (row.encode(), b"v")

@@ -46,6 +46,10 @@ Client client_for(const ImportOptions& options, std::uint32_t run) {
 }
 
 void require_applied(const Outcome& outcome) {
+  if (outcome.reason == "dropped")
+    fail(
+        "a primary with damaged memory has lost one write of this import: run this again to see what is "
+        "left");
   if (outcome.status == Outcome::Status::guard_failed || outcome.status == Outcome::Status::fenced) {
     fail("another import is writing to this cluster, or {} was changed", Marker::kKey);
   }
@@ -80,7 +84,10 @@ class Importer {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
     const bool resumes = earlier && !replaces(*earlier) && !has_reported(*earlier);
-    if (resumes) skip_loaded(*earlier, first);
+    if (resumes) {
+      require_no_hole(*earlier);
+      skip_loaded(*earlier, first);
+    }
     const std::uint64_t resumed_after = marker_.rows;
     if (earlier) earlier_run_ = earlier->run;
     const bool restart = resumes ? earlier->began_with_restart() : options_.restart;
@@ -122,6 +129,32 @@ class Importer {
            });
   }
 
+  // The cluster may leave out a write that a damaged primary decided, and apply those that were sent behind
+  // it. Its run may have ended before it learnt that.
+  void require_no_hole(const Marker& earlier) const {
+    const std::string name = name_of(earlier.run);
+    const bool has_hole = ask([&](client::Connection& primary) {
+      const std::uint64_t last = primary.call({"LASTONCE", name}).number();
+      const std::uint64_t first = last - std::min(last, kMostPendingBatches + 1) + 1;
+      for (std::uint64_t request = first; request <= last; ++request)
+        primary.queue({"RECEIPT", name, std::to_string(request)});
+      bool has_dropped = false, has_passed_it = false;
+      for (std::uint64_t request = first; request <= last; ++request) {
+        const client::Reply& receipt = primary.receive();
+        if (receipt.is_error() && !receipt.is_error("GUARD") && !receipt.is_error("ERR"))
+          throw client::Rejected(std::string(receipt.text));
+        has_passed_it |= has_dropped && !receipt.is_error();
+        has_dropped |= receipt.is_error("GUARD") && receipt.word(2) == "dropped";
+      }
+      return has_passed_it;
+    });
+    if (!has_hole) return;
+    fail(
+        "the unfinished import cannot be resumed, since a primary with damaged memory has lost some of its "
+        "rows. To load {} from its first row, over any later writes to its keys, give {}",
+        reader_.lines().name(), option_to_replace(earlier));
+  }
+
   void mark_done() {
     marker_.done = true;
     marker_.expected = 0;
@@ -145,6 +178,7 @@ class Importer {
       fail("{}\nThe {} rows before it are loaded. Mend it, and run this again to go on from there.",
            bad.what(), marker_.rows);
     }
+    settle(0);  // No write is sure to be applied until it is answered, whatever follows it.
     mark_done();
     submit();
     settle(0);
