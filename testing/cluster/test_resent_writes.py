@@ -76,3 +76,26 @@ def test_an_archive_that_is_behind_hides_no_resend(start_sites, tmp_path):  # no
     assert "ends at write" in alone.stderr
     assert marks(site(old, *lost, "--promoted", new.address(0))) == {"gone": {}, "early": early, "late": late}
     assert site(old, *lost, "--promoted", old.address(0), check=False).returncode == 1
+
+
+def test_a_write_that_was_sent_again_under_another_number_is_marked(start_sites):  # noqa: F811
+    old, new, link = start_sites()
+
+    def write(lab, request, fill):
+        return eventually(lambda: lab.client().call("WRITE", "ONCE", "desk", request, "CLAIM", claim,
+                                                    "PUT", "fill", fill))
+
+    claim = old.client().call("CLAIM", "desk", 0, 7)
+    put_at_both(old, "k")
+    link("cut")
+    lost = [write(old, *each) for each in enumerate(("same", "same", "refused", "behind"), 1)]
+    site(new, *PROMOTE)
+    first = write(new, 1, "same")
+    claim = new.client().call("CLAIM", "desk", claim, 7)
+    behind = write(new, 2, "behind")
+    link("heal")
+    await_closed(old, "yielded")
+
+    lines = map(json.loads, site(old, "lost", "--json", "--promoted", new.address(0)).stdout.splitlines())
+    found = {line["seq"]: {mark: line[mark] for mark in MARKS & line.keys()} for line in lines}
+    assert [found[number] for number in lost] == [{"resent_as": first}, {}, {}, {"maybe_resent_as": behind}]

@@ -52,6 +52,11 @@ using Request = std::pair<std::string, std::uint64_t>;
 
 Request request_of(const writes::Once& once) { return {std::string(once.client), once.request}; }
 
+// Its name, and the part of its clauses' hash that every version has logged.
+using Likeness = std::pair<std::string, std::uint32_t>;
+
+Likeness likeness_of(const writes::Once& once) { return {std::string(once.client), once.body_hash.stem()}; }
+
 bool is_promotion(const log::Record& record, Sequence kept) {
   return record.header.kind == log::RecordKind::site && record.header.previous == kept &&
          load<log::Site>(record.body.data()).kept == kept;
@@ -66,22 +71,34 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
     writes::BodyHash body_hash;
   };
   std::multimap<Request, Original> originals;
+  std::multimap<Likeness, Original> unmatched;
   Holders before, after;
   for_each_record(old, kept, [&](const log::Record& record) {
     writes::for_each_write(record, [&](const writes::Write& write) {
       before.take(write);
-      if (write.once)
-        originals.insert({request_of(*write.once),
-                          {write.sequence, before.has_passed(write.once->client), write.once->body_hash}});
+      if (!write.once) return;
+      const Original original{write.sequence, before.has_passed(write.once->client), write.once->body_hash};
+      originals.emplace(request_of(*write.once), original);
+      unmatched.emplace(likeness_of(*write.once), original);
     });
   });
 
+  // A write that waited behind a refused one is sent again under another request number.
+  std::map<Sequence, Mark> renumbered;
+  const auto match_by_clauses = [&](const writes::Write& write) {
+    for (auto [each, end] = unmatched.equal_range(likeness_of(*write.once)); each != end;) {
+      const bool is_alike = each->second.body_hash.matches(write.once->body_hash);
+      if (is_alike) renumbered.emplace(each->second.sequence, Mark{"maybe_resent_as", write.sequence});
+      each = is_alike ? unmatched.erase(each) : std::next(each);
+    }
+  };
   bool has_promotion = false;
   const auto early_end = for_each_record(promoted, kept, [&](const log::Record& record) {
     has_promotion |= is_promotion(record, kept);
     writes::for_each_write(record, [&](const writes::Write& write) {
       after.take(write);
       if (!write.once) return;
+      bool is_resend = false;
       for (auto [each, end] = originals.equal_range(request_of(*write.once)); each != end; ++each) {
         if (!each->second.body_hash.matches(write.once->body_hash)) continue;
         // A client that has resumed uses the same numbers again, perhaps for another write that looks the
@@ -89,9 +106,12 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
         const bool is_sure = !each->second.has_name_passed && !after.has_passed(write.once->client);
         marks_.emplace(each->second.sequence,
                        Mark{is_sure ? "resent_as" : "maybe_resent_as", write.sequence});
+        is_resend |= is_sure;
       }
+      if (!is_resend) match_by_clauses(write);
     });
   });
+  marks_.merge(renumbered);
   if (!has_promotion) fail("that log of the promoted site has no promotion after write {}", kept.value);
   if (!early_end || marks_.size() == originals.size()) return;
   // No stored log shows that it is current.
