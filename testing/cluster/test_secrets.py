@@ -176,6 +176,23 @@ def test_a_list_that_renumbers_a_host_is_refused(site, hosts):
     assert site.files() == before
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_nodes_own_patterns_are_never_erased(site, is_old):
+    own, settings = "[find]\npatterns = ['order:?:*']\n", site.out / "node-5/node.toml"
+    written = settings.read_text()
+    settings.write_text((re.sub("(?m)^#.*", "", written) if is_old else written) + own)
+    assert "would undo its find.patterns" in site.configure()
+    assert own in settings.read_text()
+    (site.out / "node-5.toml").write_text(own)
+    for _ in range(2):
+        assert site.configure() == ""
+    assert "order:?:*" in settings.read_text() and "order" not in (site.out / "node-6/node.toml").read_text()
+    (site.out / "node-5.toml").unlink()
+    assert site.configure() == "" and settings.read_text() == written
+    settings.write_text(written.replace("1GB", "2GB"))
+    assert "would undo its memory" in site.configure()
+
+
 def test_no_certificate_outlasts_its_authority(site):
     def sign_authority_for(days):
         renewed = run("openssl", "x509", "-in", "ca.pem", "-signkey", "ca.key", "-days", days, cwd=site.out)

@@ -20,6 +20,7 @@
 #include "config/section.hpp"
 #include "deploy/authority.hpp"
 #include "deploy/cores.hpp"
+#include "deploy/edits.hpp"
 #include "frame/keys.hpp"
 #include "resp/passwords.hpp"
 #include "resp/stamp.hpp"
@@ -158,7 +159,11 @@ void lay_over(toml::table& base, const toml::table& top) {
   }
 }
 
-std::string settings_of(const Host& host, const Options& options, const toml::table& common) {
+fs::path own_settings_of(const fs::path& site, NodeId node) {
+  return site / fmt::format("node-{}.toml", node);
+}
+
+toml::table settings_of(const Host& host, const Options& options, const toml::table& common) {
   if (host.interface.empty() && options.interface.empty())
     fail("give --interface, or name the interface of {} after its address", host.name);
   toml::table settings{{"key_file", "cluster.key"},
@@ -175,9 +180,11 @@ std::string settings_of(const Host& host, const Options& options, const toml::ta
     lay_over(settings, config::parse_file(options.folder / kPartnerSettings));
   if (!options.cores.empty()) lay_over(settings, deal_cores(options.cores, host.node < kVoters));
   lay_over(settings, common);
+  if (const fs::path own = own_settings_of(options.folder, host.node); fs::exists(own))
+    lay_over(settings, config::parse_file(own));
   settings.insert_or_assign("node", host.node);
   settings.insert_or_assign("interface", host.interface.empty() ? options.interface : host.interface);
-  return (std::ostringstream() << settings << '\n').str();
+  return settings;
 }
 
 fs::path folder_of(const fs::path& site, NodeId node) { return site / fmt::format("node-{}", node); }
@@ -364,11 +371,21 @@ void require_no_inherited_certificate(const std::vector<Host>& hosts, const fs::
   }
 }
 
+void require_no_lost_edit(const Host& host, const Options& options, const toml::table& common) {
+  const fs::path file = folder_of(options.folder, host.node) / "node.toml";
+  const std::vector<std::string> undone = edits_undone(file, settings_of(host, options, common));
+  if (undone.empty()) return;
+  fail(
+      "{} may have been edited, and this would undo its {}. Put that node's own settings in {}, or take them "
+      "out of the first file",
+      file.string(), fmt::join(undone, ", "), own_settings_of(options.folder, host.node).string());
+}
+
 void write_node(const Host& host, const Options& options, const toml::table& common,
                 const Certified& authority) {
   const fs::path folder = folder_of(options.folder, host.node);
   // Settings that are refused leave the old ones. Which cores the host has, only `serve --check` can tell.
-  write_file(folder / "node.toml.new", settings_of(host, options, common));
+  write_file(folder / "node.toml.new", with_checksum(settings_of(host, options, common)));
   config::load(folder / "node.toml.new", CPU_SETSIZE);
   fs::rename(folder / "node.toml.new", folder / "node.toml");
   if (fs::exists(folder / "node.pem") && !is_own(read_file(folder / "node.pem"), authority, kSubject)) {
@@ -420,6 +437,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   link_shared_files(folder);
   const Certified authority{read_file(folder / "ca.pem"), read_file(folder / "ca.key")};
   require_no_inherited_certificate(hosts, folder, authority);
+  for (const Host& host : hosts) require_no_lost_edit(host, options, common);
   for (const Host& host : hosts) write_node(host, options, common, authority);
   write_file(folder / "ops.env", environment(hosts, "ops", folder));
   write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
