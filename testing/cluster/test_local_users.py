@@ -3,11 +3,12 @@ import grp
 import json
 import os
 import pwd
+import signal
 import socket
 import subprocess
 import sys
 
-from harness import NEEDS_ROOT, run, tidecast
+from harness import NEEDS_ROOT, eventually, run, tidecast
 from lone_host import Host
 from relay import Relay
 
@@ -75,3 +76,14 @@ def test_the_log_names_the_local_user_of_each_write(lab):
     number = lab.client().call("PUT", "k", "v")
     line = tidecast("changes", "--server", lab.address(0), "--from", number, "--json").stdout
     assert json.loads(line)["user"] == f"uid {os.geteuid()}"
+
+
+def test_a_reload_reports_a_typed_password_that_the_next_start_would_refuse(start_lab, tmp_path):
+    users, password = tmp_path / "users", os.urandom(24).hex()
+    users.touch(0o600)
+    users.write_text(f"ops admin {password}\n")
+    lab = start_lab(4, settings={"clients.typed_passwords": "", "clients.passwords_file": users})
+    users.write_text(f"ops admin {password}\ndesk write tulip\n")
+    os.kill(lab.node(0)["pid"], signal.SIGHUP)
+    eventually(lambda: "reload" in lab.log(0))
+    assert "holds a password that could be guessed" in lab.log(0)

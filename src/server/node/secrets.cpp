@@ -74,6 +74,7 @@ void Secrets::reload() {
     if (!next->passwords) return;
     next->passwords = resp::Passwords(files.passwords_file, *next->passwords);
     if (!next->passwords->fault().empty()) fail("{}", next->passwords->fault());
+    next->require_usable_passwords(files);
     resp::require_unedited(files.passwords_file);
   });
   attempt([&] {

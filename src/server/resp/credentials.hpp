@@ -19,15 +19,17 @@ struct Credentials {
           "no client could use this node: set clients.passwords_file, or, if no proxy or tunnel leads to its "
           "port, clients.trust_local_users");
     }
-    if (passwords && passwords->has_typed() && !clients.typed_passwords) {
-      fail(
-          "{} holds a password that could be guessed: replace it with one from `openssl rand -hex {}`, or "
-          "set "
-          "clients.typed_passwords",
-          clients.passwords_file.string(), kGeneratedPasswordBytes);
-    }
+    require_usable_passwords(clients);
     if (!clients.tls_certificate.empty())
       tls = std::make_shared<const TlsContext>(clients.tls_certificate, clients.tls_key);
+  }
+
+  void require_usable_passwords(const config::Clients& clients) const {
+    if (!passwords || !passwords->has_typed() || clients.typed_passwords) return;
+    fail(
+        "{} holds a password that could be guessed: replace it with one from `openssl rand -hex {}`, or set "
+        "clients.typed_passwords",
+        clients.passwords_file.string(), kGeneratedPasswordBytes);
   }
 
   std::optional<Passwords> passwords;
