@@ -246,6 +246,18 @@ def test_either_site_is_rebuilt_only_once_the_other_is_said_to_be_stopped(start_
                 "--replicas", 5, "--lost", ",".join(str(node) for node in range(6) if node != voter))
 
 
+def test_a_restore_calls_no_promoted_sites_checkpoint_warm(start_sites, tmp_path):
+    _, promoted, _ = start_sites()
+    site(promoted, *PROMOTE)
+    promoted.converge(eventually(lambda: promoted.client().call("PUT", "k", "v")))
+    folder = Path(promoted.node(0)["data"])  # Its checkpoint is the seed, which is whole without a log.
+    promoted.run("stop", "all")
+    for log, complaint in [((), "does not show which"), (("--log", folder), "If there is none, state that")]:
+        result = tidecast("restore", folder / "checkpoint", *log, "--data", tmp_path / f"new{len(log)}",
+                          env={}, check=False)
+        assert result.returncode == 1 and complaint in result.stderr, result.stderr
+
+
 def test_a_backup_from_before_the_pairing_needs_a_statement_too(start_sites, tmp_path, monkeypatch):
     monkeypatch.delenv("TIDECAST_NO_OTHER_SITE")
     live, _, _ = start_sites(strict=None)

@@ -17,10 +17,17 @@ class OtherSiteOption {
                       ->description("State that the old cluster has no second site")
                       ->envname("TIDECAST_NO_OTHER_SITE")) {}
 
-  // Throws if the statement is needed and lacking. `site` is the last site record in the data of `old`.
+  // Throws if the statement is needed and lacking. `site` is the last site record in the data of `old`,
+  // which is zero if the data names no cluster.
   void check(const log::Site& site, ClusterId old) const {
     const site::Role role = site::role_of(site, old);
     if (*stated_ || (role == site::Role::alone && has_none_->as<bool>())) return;
+    if (site && !old) {
+      fail(
+          "nothing was rebuilt. This data is of one of two sites, and does not show which. The new cluster "
+          "would approve trades beside the other. Only once you have made sure that the other stays stopped, "
+          "state that with --other-site-is-stopped");
+    }
     if (role == site::Role::alone) {
       fail(
           "nothing was rebuilt. This data cannot show whether its cluster was later paired with a second "

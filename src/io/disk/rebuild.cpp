@@ -313,14 +313,14 @@ Rebuilt restore(const RestoreOptions& options) {
     fail("the backup ends at write {}, before {}: name an archive or a voter's old folder with --log",
          point.sequence.value, options.until->value);
   }
-  if (!options.warm) options.check_site(point.site, backup.cluster());
+  const ClusterId cluster = old ? cluster_at(point, *old, seen.epoch, backup.cluster()) : backup.cluster();
+  if (!options.warm) options.check_site(point.site, cluster);
   expect_room(table, backup.capacity());
   const log::Site site = options.warm ? site_of_seed(point, backup.cluster()) : point.site;
   point.site = options.warm ? site : log::Site{};
   if (!options.warm) point.capacity = 0;  // The new cluster's voters set their own.
   seen.time = std::max(seen.time, modified(options.backup));
   const Sequence committed = old ? last_sure(*old, backed_up, point.sequence) : backed_up;
-  const ClusterId cluster = old ? cluster_at(point, *old, seen.epoch, backup.cluster()) : backup.cluster();
   const OpeningRecord opening =
       options.warm ? make_seed_opening(point, seen)
                    : make_opening(point, site.book_or(cluster), committed, seen, options.ignores_dates);
