@@ -81,6 +81,26 @@ def test_it_rereads_its_password_beside_a_cut_off_voter_with_the_old_one(start_l
         assert reaches(archiver, call("ops", OPS, "PUT", "k", "after"))
 
 
+def test_it_resumes_while_only_the_primary_refuses_its_login(start_lab, tmp_path, store):
+    def put(value):
+        with lab.client() as client:
+            client.call("AUTH", "ops", OPS)
+            return client.call("PUT", "k", value)
+
+    lab = start_lab(4, settings={**STEADY, "clients.passwords_file": store("users", USERS % OLD)})
+    login = "--user", "archiver", "--password-file", store("own", OLD)
+    with Archiver(lab, tmp_path / "archive", *login, server=0) as archiver:
+        archiver.reach(put("before"))
+    store("users", USERS % NEW)
+    store("own", NEW)
+    standbys = [voter for voter in range(5) if voter != lab.primary()]
+    for node in map(lab.node, standbys):
+        os.kill(node["pid"], signal.SIGHUP)
+        eventually(lambda: Client(node["port"], node["host"]).call("AUTH", "archiver", NEW))
+    with Archiver(lab, tmp_path / "archive", *login, server=standbys[0]) as archiver:
+        assert reaches(archiver, put("after"))
+
+
 def test_it_starts_over_a_round_trip_of_300_ms(start_lab, files, tmp_path, store):  # noqa: F811
     tls = {f"clients.{name}": files[name] for name in ("tls_certificate", "tls_key")}
     with ExitStack() as stack:

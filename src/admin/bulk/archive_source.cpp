@@ -33,9 +33,8 @@ std::optional<ArchiveSource> reach(Tries& tries, const Servers& servers, const L
   Contacts& contacts = search->second;
   if (!is_new) contacts.renew_login();
   contacts->roster().stay_with(cluster);
-  const client::Fields info = contacts->connect_to_primary(Clock::now() + kElectionWait).info();
-  if (info.text("cluster_id").empty()) return std::nullopt;
-  return ArchiveSource{contacts, info};
+  const auto id = parse_cluster_id(contacts->connect_to_primary(Clock::now() + kElectionWait).cluster_id());
+  return id ? std::optional(ArchiveSource{contacts, *id}) : std::nullopt;
 } catch (const client::ConnectionLost& loss) {
   tries.trouble = loss.what();
   return std::nullopt;
@@ -82,13 +81,25 @@ std::string cluster_of_most(const Servers& servers, const client::Access& access
   return {};
 }
 
+// A new password reaches the voters one at a time, and any of them gives the log.
+std::optional<ArchiveSource> reach_own(Tries& tries, const Servers& servers, const Login& login,
+                                       ClusterId cluster) try {
+  return reach(tries, servers, login, to_string(cluster));
+} catch (const client::Rejected&) {
+  Contacts& contacts = tries.searches.at({servers, to_string(cluster)});
+  for (const client::Fields& voter : contacts.ask_voters()) {
+    if (parse_cluster_id(voter.text("cluster_id")) == cluster) return ArchiveSource{contacts, cluster};
+  }
+  throw;
+}
+
 std::optional<ArchiveSource> try_to_resume(Tries& tries, const ArchiveOptions& options) {
   const disk::ArchiveLabel label = disk::read_archive_label(options.folder);
   Servers servers = options.servers;
   for (const Address& voter : label.voters) {
     if (voter) servers.push_back(voter.to_string());
   }
-  if (auto own = reach(tries, servers, options.login, to_string(label.cluster))) return own;
+  if (auto own = reach_own(tries, servers, options.login, label.cluster)) return own;
   if (servers == options.servers) return try_to_begin(tries, options);  // It has no voters to wait for.
   return reach(tries, options.servers, options.login, cluster_of_most(options.servers, options.login()));
 }

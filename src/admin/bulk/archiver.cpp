@@ -159,8 +159,7 @@ void run_archive(const ArchiveOptions& options) {
   Fd listener = options.metrics ? listen_on(options.metrics) : Fd();
   ArchiveSource source = find_source(options);
   Contacts& contacts = source.contacts;
-  const client::Fields& info = source.primary;
-  const ClusterId id = parse_cluster_id(info.text("cluster_id")).value_or(ClusterId{});
+  const ClusterId id = source.cluster;
   Store store(options.folder, id);
   if (options.from && store.writer().label().first != Sequence{})
     fail("{} resumes where it was: leave out --from", options.folder.string());
