@@ -16,11 +16,16 @@ Sealed memory lasts while any process maps it. A reader lets go when its node en
 
 ## Fix
 
-None has been tried.
+Only the kernel could take pages from a process that does not run, and Linux has two ways to ask for that.
+
+- Punching a hole is refused by the seal against writes, for the node too. `NoDescriptorCanChangeOrCutIt` shows that. Without that seal, another program could change the table, which was K204.
+- Cutting the piece short needs it to lack the seal against shrinking. A reader that was stopped within a read would then die of SIGBUS when it runs again.
+
+Either trades this outage for a wrong answer or a crash. Left to try: have the next run of the node take over the same pages, through a process that keeps the one writable mapping across restarts.
 
 ## Test
 
-None yet.
+`TableFileTest.AStoppedReaderHoldsNoMemoryOfADeadNode` is expected to fail.
 
 ## Cost
 

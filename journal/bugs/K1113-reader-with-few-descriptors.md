@@ -1,6 +1,6 @@
 # K1113: a reader with few free descriptors does not follow a restart
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,20 +12,20 @@ With four free descriptors, reads were refused as `stopped` while the restarted 
 
 ## Cause
 
-The table is handed over in up to 35 descriptors at once.
+The table was handed over in up to 35 descriptors at once.
 
 ## Fix
 
-Left to try: receive and map one piece at a time.
+The node sends each descriptor in a message of its own, and then hangs up. The reader waits for that, and maps and closes one piece at a time, so it needs three descriptors.
 
 ## Test
 
-None yet.
+`TableFileTest.AReaderNeedsOnlyThreeFreeDescriptorsToFollowARestart`.
 
 ## Cost
 
-None.
+Up to 33 messages in place of one, each time that a process opens a table.
 
 ## Tries and wrong guesses
 
-None.
+Waiting for each message in turn would have meant waiting while holding the lock that a fork needs.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 from lone_host import SUBNETS
 from test_disk_faults import flip_byte
 
@@ -45,8 +45,17 @@ def test_the_check_refuses_a_table_group_of_which_the_user_is_no_member(host):
     checked, started = (tidecast("serve", *words, "--config", host.config, program=[*as_any_user, TIDECAST],
                                  check=False) for words in (["--check"], []))
     assert "must be a member" in started.stderr
-    with open_bug("K910"):
-        assert checked.returncode == 1
+    assert checked.returncode == 1 and "must be a member" in checked.stderr
+
+
+@pytest.mark.parametrize("lacking", ["-net_raw", "-net_admin,-sys_admin", "-bpf,-sys_admin"])
+def test_the_check_refuses_an_xdp_link_without_its_capabilities(host, lacking):
+    host.plug("a")
+    host.ip("link set lo up")
+    host.config.write_text(f"{host.settings}link = 'xdp'")
+    lesser = [*host.inside, "setpriv", f"--bounding-set={lacking}", f"--inh-caps={lacking}", TIDECAST]
+    checked = tidecast("serve", "--check", "--config", host.config, program=lesser, check=False)
+    assert checked.returncode == 1 and "an xdp link needs CAP_NET_RAW" in checked.stderr
 
 
 def test_the_check_doubts_less_memory_than_the_running_node_has(host):
@@ -55,8 +64,10 @@ def test_the_check_doubts_less_memory_than_the_running_node_has(host):
     host.serve()
     eventually(lambda: host.listens_on(f"{SUBNETS['a']}.1:7500") and host.info("mtu"))
     assert host.check().returncode == 0
-    host.config.write_text(host.config.read_text().replace("16MiB", "8MiB"))
-    assert "less than the running node" in host.check().stderr
+    settings = host.config.read_text()
+    for less in ('"8MiB"', str((16 << 20) - 1)):
+        host.config.write_text(settings.replace('"16MiB"', less))
+        eventually(lambda: "less than the running node" in host.check().stderr)
 
 
 def serve_beside_another_program(host):

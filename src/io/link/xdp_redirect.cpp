@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 #include <linux/if_link.h>
+#include <sys/socket.h>
 
 #include <cstring>
 
@@ -36,11 +37,19 @@ Fd load_program(int sockets) {
                     "load an XDP program"));
 }
 
+Fd create_socket_map() {
+  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_XSKMAP, "tidecast", sizeof(int), sizeof(int), 1, nullptr),
+                    "create an XDP socket map"));
+}
+
 }  // namespace
 
-XdpRedirect::XdpRedirect(const Interface& interface)
-    : sockets_(checked(bpf_map_create(BPF_MAP_TYPE_XSKMAP, "tidecast", sizeof(int), sizeof(int), 1, nullptr),
-                       "create an XDP socket map")) {
+void try_xdp_rights() {
+  load_program(create_socket_map().get());
+  if (!Fd(::socket(AF_XDP, SOCK_RAW | SOCK_CLOEXEC, 0))) checked(-errno, "open an XDP socket");
+}
+
+XdpRedirect::XdpRedirect(const Interface& interface) : sockets_(create_socket_map()) {
   const Fd program = load_program(sockets_.get());
   bpf_link_create_opts options;
   std::memset(&options, 0, sizeof options);  // libbpf checks the padding too.

@@ -19,4 +19,7 @@ class XdpRedirect {
   Fd attachment_;
 };
 
+// Throws as opening an xdp link would for want of a capability. It touches no interface.
+void try_xdp_rights();
+
 }  // namespace tidecast::link

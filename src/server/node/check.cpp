@@ -1,7 +1,6 @@
 #include "node/check.hpp"
 
 #include <fcntl.h>
-#include <grp.h>
 
 #include <fstream>
 
@@ -11,6 +10,7 @@
 #include "disk/inspect.hpp"
 #include "groups/groups.hpp"
 #include "link/link.hpp"
+#include "link/xdp_redirect.hpp"
 #include "node/catchup_address.hpp"
 #include "node/cluster_file.hpp"
 #include "node/held_ports.hpp"
@@ -25,11 +25,6 @@ namespace tidecast::node {
 namespace {
 
 namespace fs = std::filesystem;
-
-void require_writable(const fs::path& folder, int flags, std::string_view purpose) {
-  if (!Fd(::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC | flags, 0600)))
-    fail_errno("cannot use the folder {} for {}", folder.string(), purpose);
-}
 
 void check_contents(const config::Config& config) {
   for (const fs::path& file : fs::directory_iterator(config.data)) {
@@ -91,6 +86,13 @@ void check_ports(const config::Config& config, bool is_running) {
   if (config.metrics.listen) add("`metrics.listen`", config.metrics.listen);
 }
 
+void check_xdp() try { link::try_xdp_rights(); } catch (const Error& error) {
+  fail(
+      "{}. If the node gets them from its unit, run this check under that unit with `systemctl reload "
+      "tidecast`, or as root if the node is stopped",
+      error.what());
+}
+
 // What the settings must have in common with a voter's folder.
 void check_against_folder(const config::Config& config, bool is_running) {
   const fs::path promise_file = config.data / "promise";
@@ -128,7 +130,8 @@ void check_data(const config::Config& config) {
       fail("{} is a link that leads nowhere: is the disk of `data` mounted?", existing.string());
   }
   if (!config.storage.allow_volatile) disk::require_durable(config.data);
-  require_writable(existing, O_DIRECT, "`data`, with direct I/O");
+  if (!Fd(::open(existing.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC | O_DIRECT, 0600)))
+    fail_errno("cannot use the folder {} for `data`, with direct I/O", existing.string());
   if (fs::exists(config.data)) check_contents(config);
 }
 
@@ -145,21 +148,19 @@ void check(const config::Config& config) {
   }
   if (config.node < kVoters) check_data(config);
   if (config.node < kVoters && !config.site.partner.empty()) check_site(config.site);
-  require_writable(fs::absolute(config.table).parent_path(), 0, "`table`");
   bound_cluster(config);
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
-  if (!config.table_group.empty() && ::getgrnam(config.table_group.c_str()) == nullptr)
-    fail("there is no group named {:?} to read the table", config.table_group);
 
-  const std::uint64_t table_bytes = table::Table::footprint(config.memory);
-  const std::optional<table::Identity> in_use = table::check_path(
-      config.table, table::Table::footprint(config.memory, groups::Groups::size_for(config.find)));
-  const std::optional<std::uint64_t> running_bytes = HeldPorts(config).table_bytes();
-  // Its size may include its groups, which can be given less room.
+  const std::optional<table::Identity> in_use =
+      table::check_path(config.table, config.table_group,
+                        table::Table::footprint(config.memory, groups::Groups::size_for(config.find)));
+  const std::optional<HeldPorts::Running> running = HeldPorts(config).running();
+  // A node that is still starting shows only its table, whose slots follow its memory.
   const std::uint64_t slots = table::Storage::identity_for(table::Table::limit(config.memory)).slots;
-  const bool shrinks = in_use && in_use->version == table::Identity::kVersion ? slots < in_use->slots
-                                                                              : table_bytes < running_bytes;
-  const bool is_running = in_use || running_bytes;
+  const bool shrinks = running
+                           ? config.memory < running->memory
+                           : in_use && in_use->version == table::Identity::kVersion && slots < in_use->slots;
+  const bool is_running = in_use || running;
+  if (config.link == link::Type::xdp && !(running && running->link == link::Type::xdp)) check_xdp();
   check_ports(config, is_running);
   if (config.node < kVoters) check_against_folder(config, is_running);
   // The capacity is in the running node's log, and may be as much as its memory.

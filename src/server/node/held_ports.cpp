@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "node/catchup_address.hpp"
-#include "table/table.hpp"
 
 namespace tidecast::node {
 namespace {
 
-// Each node has two spans of offsets: one for its ports, and then one for its table's size.
-constexpr off_t kSpan = off_t{1} << 48;
+// Each node has two spans of offsets: one for its ports, and then one for its settings. Their offset is its
+// `memory` and then one bit for its link, and lies beyond any that 0.7.0 marks.
+constexpr off_t kSpan = off_t{1} << 48, kSettings = kSpan + kSpan / 2;
 
 struct Range {
   off_t start = 0;
@@ -53,22 +53,24 @@ void HeldPorts::mark(const config::Config& config, const Address& clients) const
   const auto catchup = [](const Address& named) { return named ? named : Address{.port = kCatchupPort}; };
   const std::array addresses{clients, config.metrics.listen, catchup(config.catchup.listen),
                              config.interface_b.empty() ? Address{} : catchup(config.catchup.listen_b)};
-  const auto size = static_cast<off_t>(table::Table::footprint(config.memory));
+  const auto settings = static_cast<off_t>(2 * config.memory + (config.link == link::Type::xdp));
   for (const Fd& file : files_) {
     const auto mark_port = [&](const Address& address) {
       return !address || set_mark(file, range_of(base_, address));
     };
-    if (std::ranges::all_of(addresses, mark_port)) set_mark(file, {base_ + kSpan + size});
+    if (std::ranges::all_of(addresses, mark_port)) set_mark(file, {base_ + kSettings + settings});
   }
 }
 
-std::optional<std::uint64_t> HeldPorts::table_bytes() const {
-  const std::optional<off_t> start = find_mark(files_, {base_ + kSpan, kSpan});
-  return start ? std::optional<std::uint64_t>(*start - base_ - kSpan) : std::nullopt;
+std::optional<HeldPorts::Running> HeldPorts::running() const {
+  const std::optional<off_t> start = find_mark(files_, {base_ + kSettings, kSpan / 2});
+  if (!start) return std::nullopt;
+  const std::uint64_t settings = *start - base_ - kSettings;
+  return Running{settings / 2, settings % 2 == 1 ? link::Type::xdp : link::Type::packet};
 }
 
 bool HeldPorts::may_hold(const Address& address) const {
-  return !table_bytes() || find_mark(files_, range_of(base_, address));
+  return !running() || find_mark(files_, range_of(base_, address));
 }
 
 }  // namespace tidecast::node

@@ -14,8 +14,13 @@ class HeldPorts {
   // For the node, once it has its table. The marks last as long as this object.
   void mark(const config::Config& config, const Address& clients) const;
 
-  // The size of the running node's table. Empty until that node has marked all of its ports.
-  std::optional<std::uint64_t> table_bytes() const;
+  // Some of the running node's settings.
+  struct Running {
+    std::uint64_t memory = 0;
+    link::Type link{};
+  };
+  // Empty until that node has marked all of its ports.
+  std::optional<Running> running() const;
   // Whether a node that is known to run holds a port that overlaps `address`, or has not said yet.
   bool may_hold(const Address& address) const;
 

@@ -2,12 +2,14 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
 
+#include "base/test_open_bug.hpp"
 #include "table/files.hpp"
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
@@ -47,9 +49,11 @@ bool comes_to_map_no_table() {
 TEST_F(TableFileTest, NoDescriptorCanChangeOrCutIt) {
   Table table(file, kCapacity);
   bool is_late = false;
-  const Handout handout = Handout::ask(file, 20s, is_late).value();
-  ASSERT_GT(handout.pieces.size(), 1U);
-  for (const Fd& piece : handout.pieces) {
+  const Delivery delivery = Delivery::ask(file, 20s, is_late).value();
+  std::vector<Fd> pieces;
+  while (Fd piece = delivery.take_piece()) pieces.push_back(std::move(piece));
+  ASSERT_GT(pieces.size(), 1U);
+  for (const Fd& piece : pieces) {
     const Fd other(::open(path_of(piece).c_str(), O_RDWR));
     ASSERT_TRUE(other);
     EXPECT_EQ(::pwrite(other.get(), "x", 1, 0), -1);
@@ -104,6 +108,39 @@ TEST_F(TableFileTest, AReaderLeavesAloneTheFilesThatHaveTakenItsDescriptors) {
     return 0;
   };
   EXPECT_EQ(in_child(as_daemon), 0);
+}
+
+TEST_F(TableFileTest, AReaderNeedsOnlyThreeFreeDescriptorsToFollowARestart) {
+  std::optional<Table> table(std::in_place, file, 200 << 20);
+  fill(*table, "old");
+  Reader reader = Reader::open(file);
+  table.reset();
+  ASSERT_TRUE(comes_to_map_no_table());
+  fill(table.emplace(file, 200 << 20), "new");
+  const auto with_three = [&] {
+    const rlimit limit{256, 256};
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    std::vector<Fd> held;
+    while (Fd fd{::open("/dev/null", O_RDONLY)}) held.push_back(std::move(fd));
+    held.resize(held.size() - 3);
+    reader.set_patience(10s);
+    const Reading reading = reader.read({"key"});
+    return reading && reading.values[0] == "new" ? 0 : 1;
+  };
+  if (kThreadSanitizer) return;  // It allows no thread in a forked child.
+  EXPECT_EQ(in_child(with_three), 0);
+}
+
+TEST_F(TableFileTest, AStoppedReaderHoldsNoMemoryOfADeadNode) {
+  std::optional<Table> table(std::in_place, file, kCapacity);
+  fill(*table, "value");
+  bool is_late = false;
+  const Fd piece = Delivery::ask(file, 20s, is_late).value().take_piece();
+  table.reset();
+  // A piece that is open stands for a stopped reader's mapping, and can be measured.
+  struct stat status{};
+  ASSERT_EQ(::fstat(piece.get(), &status), 0);
+  expect_open_bug("K1020", [&] { EXPECT_EQ(status.st_blocks, 0); });
 }
 
 TEST_F(TableFileTest, NoCoreDumpHoldsIt) {
@@ -212,7 +249,7 @@ TEST_F(TableFileTest, ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt) {
   const auto expect_read_only = [&] {
     EXPECT_FALSE(Fd(::open(file.c_str(), O_WRONLY)));
     EXPECT_NE(::truncate(file.c_str(), 0), 0);
-    EXPECT_NO_THROW(check_path(file, kCapacity));
+    EXPECT_NO_THROW(check_path(file, "", kCapacity));
   };
   const int status = in_child([&]() noexcept {
     std::ignore = ::setuid(kNobody);

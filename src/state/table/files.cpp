@@ -104,13 +104,21 @@ void expect_only_a_socket(const std::string& file) {
     fail("{} is not a table's socket: move it, or choose another path", socket_of(file));
 }
 
+void try_folder(const std::string& file, const std::string& group) {
+  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
+  const Fd trial(::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0400));
+  if (!trial) fail_errno("cannot use the folder {} for `table`", folder.string());
+  if (!group.empty()) share_with(trial.get(), group);
+}
+
 }  // namespace
 
 void punch(const Fd& file, std::uint64_t from, std::uint64_t to) {
   ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from);
 }
 
-std::optional<Identity> check_path(const std::string& file, std::uint64_t size) {
+std::optional<Identity> check_path(const std::string& file, const std::string& group, std::uint64_t size) {
+  try_folder(file, group);
   Fd lock(::open((file + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
   const bool is_running = lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
   lock = Fd();  // A node may be about to start.

@@ -6,9 +6,9 @@
 
 namespace tidecast::table {
 
-// Throws if a table of `size` bytes could not take the place of `file`. It changes nothing. If a running node
-// has that file, it returns the identity of that node's table.
-std::optional<Identity> check_path(const std::string& file, std::uint64_t size);
+// Throws if a table of `size` bytes for `group` could not take the place of `file`. It changes nothing. If a
+// running node has that file, it returns the identity of that node's table.
+std::optional<Identity> check_path(const std::string& file, const std::string& group, std::uint64_t size);
 
 // Gives back the memory of these bytes.
 void punch(const Fd& file, std::uint64_t from, std::uint64_t to);

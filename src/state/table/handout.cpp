@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <system_error>
 
 namespace tidecast::table {
@@ -15,7 +17,7 @@ struct Message {
   explicit Message(Label& label) : body{&label, sizeof label} {}
 
   iovec body;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE((kMostPieces + 1) * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
   msghdr header{
       .msg_iov = &body, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
@@ -24,20 +26,29 @@ struct Message {
   throw std::system_error(cause, std::generic_category(), "cannot open the table through " + socket_of(file));
 }
 
-bool becomes_readable(const Fd& fd, Duration patience) {
-  pollfd wanted{.fd = fd.get(), .events = POLLIN};
+bool is_hung_up(const Fd& fd, Duration patience) {
+  pollfd wanted{.fd = fd.get(), .events = POLLRDHUP};
   for (const Instant end = Clock::now() + patience;;) {
     const timespec left = to_timespec(std::max(end - Clock::now(), Duration{}));
     if (const int ready = ::ppoll(&wanted, 1, &left, nullptr); ready >= 0 || errno != EINTR) return ready > 0;
   }
 }
 
+Fd receive(const Fd& line, Label& label) {
+  Message message(label);
+  if (::recvmsg(line.get(), &message.header, MSG_CMSG_CLOEXEC) <= 0) return {};
+  const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  if (!rights)
+    throw std::system_error(EMFILE, std::generic_category(), "cannot take the table from its node");
+  return Fd(load<int>(reinterpret_cast<const std::byte*>(CMSG_DATA(rights))));
+}
+
 }  // namespace
 
-std::optional<Handout> Handout::ask(const std::string& file, Duration patience, bool& is_late) {
-  const Fd line(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+std::optional<Delivery> Delivery::ask(const std::string& file, Duration patience, bool& is_late) {
+  Fd line(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!line) fail_to_ask(errno, file);
-  const Fd door(::open(socket_of(file).c_str(), O_PATH | O_CLOEXEC));
+  Fd door(::open(socket_of(file).c_str(), O_PATH | O_CLOEXEC));
   sockaddr_un address{.sun_family = AF_UNIX};
   if (door) path_of(door).copy(address.sun_path, sizeof address.sun_path - 1);
   if (!door || ::connect(line.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
@@ -45,32 +56,37 @@ std::optional<Handout> Handout::ask(const std::string& file, Duration patience, 
     if (is_late || errno == ENOENT || errno == ECONNREFUSED) return std::nullopt;
     fail_to_ask(errno, file);
   }
-  is_late = !becomes_readable(line, patience);
-  Handout handout;
-  Message message(handout.label);
-  if (is_late || ::recvmsg(line.get(), &message.header, MSG_CMSG_CLOEXEC) <= 0) return std::nullopt;
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&message.header)) {
-    Bytes numbers = std::as_bytes(std::span(CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0)));
-    handout.life = Fd(take<int>(numbers).value_or(-1));
-    while (const auto number = take<int>(numbers)) handout.pieces.emplace_back(*number);
-  }
-  if (message.header.msg_flags & MSG_CTRUNC) fail_to_ask(EMFILE, file);
-  return handout;
+  door = Fd();
+  is_late = !is_hung_up(line, patience);
+  if (is_late) return std::nullopt;
+  Label label;
+  Fd life = receive(line, label);
+  int queued = 0;
+  if (!life || ::ioctl(line.get(), FIONREAD, &queued) != 0 ||
+      queued / sizeof label * piece_bytes(label.identity.size) < label.identity.size)
+    return std::nullopt;
+  return Delivery{label, std::move(life), std::move(line)};
+}
+
+Fd Delivery::take_piece() const {
+  Label same;
+  return receive(line, same);
 }
 
 void Handout::send(int connection) const {
-  std::vector<int> numbers{life.get()};
-  for (const Fd& piece : pieces) numbers.push_back(piece.get());
-  const Bytes bytes = std::as_bytes(std::span(numbers));
-  Label body = label;
-  Message message(body);
-  message.header.msg_controllen = CMSG_SPACE(bytes.size());
-  auto* const rights = reinterpret_cast<cmsghdr*>(message.control.data());
-  rights->cmsg_len = CMSG_LEN(bytes.size());
-  rights->cmsg_level = SOL_SOCKET;
-  rights->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(rights), bytes.data(), bytes.size());
-  ::sendmsg(connection, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const auto send_one = [&](const Fd& fd) {
+    Label body = label;
+    Message message(body);
+    auto* const rights = reinterpret_cast<cmsghdr*>(message.control.data());
+    rights->cmsg_len = CMSG_LEN(sizeof(int));
+    rights->cmsg_level = SOL_SOCKET;
+    rights->cmsg_type = SCM_RIGHTS;
+    const int number = fd.get();
+    std::memcpy(CMSG_DATA(rights), &number, sizeof number);
+    return ::sendmsg(connection, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+  };
+  if (send_one(life)) std::ignore = std::ranges::all_of(pieces, send_one);
+  ::shutdown(connection, SHUT_WR);
 }
 
 Addresses::Addresses(std::uint64_t size, int protection)
@@ -84,14 +100,12 @@ MutableBytes Addresses::piece(std::size_t index) const {
   return {start_ + from, std::min(piece_bytes(size_), size_ - from)};
 }
 
-void Addresses::cover(std::span<const Fd> pieces) const {
-  for (std::size_t index = 0; !piece(index).empty(); ++index) {
-    if (::mmap(piece(index).data(), piece(index).size(), protection_, MAP_SHARED | MAP_FIXED,
-               index < pieces.size() ? pieces[index].get() : -1, 0) == MAP_FAILED)
-      throw std::system_error(errno, std::generic_category(), "cannot map the table");
-  }
-  ::madvise(start_, size_, MADV_HUGEPAGE);
-  ::madvise(start_, size_, MADV_DONTDUMP);  // A core dump should not hold every account.
+void Addresses::cover(std::size_t index, const Fd& memory) const {
+  const MutableBytes bytes = piece(index);
+  if (::mmap(bytes.data(), bytes.size(), protection_, MAP_SHARED | MAP_FIXED, memory.get(), 0) == MAP_FAILED)
+    throw std::system_error(errno, std::generic_category(), "cannot map the table");
+  ::madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
+  ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP);  // A core dump should not hold every account.
 }
 
 // Not through mmap(), which the thread sanitizer takes for a store to every byte.

@@ -2,8 +2,9 @@
 //
 // The table lies in memfds, its pieces, which the node seals once it has mapped them. The kernel then lets
 // nobody write to one, map it for writing, or change its size. The table's file holds only a Label. Whoever
-// connects to the socket beside that file gets one message: the Label, a pipe that ends when the node does,
-// and the pieces.
+// connects to the socket beside that file gets messages that each have the Label and one descriptor: first a
+// pipe that ends when the node does, and then the pieces. So a reader need hold only one piece open at a
+// time.
 #pragma once
 
 #include <filesystem>
@@ -29,10 +30,20 @@ struct Handout {
   Fd life;
   std::vector<Fd> pieces;
 
-  // Empty if nobody listens there, or with `is_late` set if no answer came in time. Throws if it may not ask.
-  static std::optional<Handout> ask(const std::string& file, Duration patience, bool& is_late);
-  // It never waits. A reader that gets nothing asks again.
+  // It never waits. A reader that gets only a part asks again.
   void send(int connection) const;
+};
+
+// A handout that has reached a reader's socket.
+struct Delivery {
+  Label label;
+  Fd life;
+  Fd line;
+
+  // Empty if nobody listens there, or with `is_late` set if no answer came in time. Throws if it may not ask.
+  static std::optional<Delivery> ask(const std::string& file, Duration patience, bool& is_late);
+  // It never waits. None after the last.
+  Fd take_piece() const;
 };
 
 inline std::string socket_of(const std::string& file) { return file + ".socket"; }
@@ -54,7 +65,8 @@ class Addresses {
   std::uint64_t size() const { return size_; }
   MutableBytes piece(std::size_t index) const;
 
-  void cover(std::span<const Fd> pieces) const;
+  // Call it for each piece.
+  void cover(std::size_t index, const Fd& memory) const;
   // Back to zeros, at once for all threads.
   bool uncover(MutableBytes bytes) const noexcept;
 

@@ -84,12 +84,12 @@ std::shared_ptr<const MappedTable> attach(const std::filesystem::path& path, con
   std::unique_lock lock(mapping);
   if (auto table = find(label.run)) return table;
   lock.unlock();
-  std::optional<Handout> handout = Handout::ask(file, patience, is_late);
-  if (!handout) return nullptr;
-  check(handout->label.identity, file);
+  std::optional<Delivery> delivery = Delivery::ask(file, patience, is_late);
+  if (!delivery) return nullptr;
+  check(delivery->label.identity, file);
   lock.lock();
-  if (auto table = find(handout->label.run)) return table;
-  auto table = std::make_shared<MappedTable>(std::move(*handout));
+  if (auto table = find(delivery->label.run)) return table;
+  auto table = std::make_shared<MappedTable>(std::move(*delivery));
   mapped()[{file, table->run()}] = table;
   return table;
 }
@@ -119,10 +119,11 @@ MappedTable::MappedTable(const Label& label)
 
 MappedTable::MappedTable(const Label& label, Condition reason) : MappedTable(label) { let_go(reason); }
 
-MappedTable::MappedTable(Handout handout) : MappedTable(handout.label) {
-  life_ = std::move(handout.life);
+MappedTable::MappedTable(Delivery delivery) : MappedTable(delivery.label) {
+  life_ = std::move(delivery.life);
   life_file_ = file_at(life_);
-  addresses_.cover(handout.pieces);
+  for (std::size_t index = 0; !addresses_.piece(index).empty(); ++index)
+    addresses_.cover(index, delivery.take_piece());
   if (const int cause = watch_node())
     throw std::system_error(cause, std::generic_category(), "cannot watch the table's node");
 }

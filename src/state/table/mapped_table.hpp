@@ -25,7 +25,7 @@ class MappedTable {
   // each run of the node waits for long, and `awaited` remembers that run.
   static std::shared_ptr<const MappedTable> reopen(const std::filesystem::path& file, std::uint64_t& awaited);
 
-  explicit MappedTable(Handout handout);
+  explicit MappedTable(Delivery delivery);
   MappedTable(const Label& label, Condition reason);
   MappedTable(const MappedTable&) = delete;
   MappedTable& operator=(const MappedTable&) = delete;

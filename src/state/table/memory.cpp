@@ -54,9 +54,7 @@ void Memory::make_pieces() {
     const Fd& piece = pieces.emplace_back(::memfd_create("tidecast-table", MFD_CLOEXEC | MFD_ALLOW_SEALING));
     if (!piece || ::ftruncate(piece.get(), size) != 0)
       fail_errno("cannot reserve {} bytes for the table {}", addresses_.size(), files_->path());
-  }
-  addresses_.cover(pieces);
-  for (const Fd& piece : pieces) {
+    addresses_.cover(pieces.size() - 1, piece);
     if (::fcntl(piece.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) !=
         0)
       fail_errno("cannot seal the table");
