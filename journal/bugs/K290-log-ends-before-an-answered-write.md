@@ -1,6 +1,6 @@
 # K290: `LOG` and `changes` could end before a write that had been answered
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -26,7 +26,7 @@ On the primary, `LOG` ends at what is acknowledged.
 
 ## Test
 
-`test_the_log_holds_a_write_that_the_primary_has_answered_and_not_yet_applied` failed three times in three without the fix.
+`test_the_log_holds_a_write_that_the_primary_has_answered_and_not_yet_applied` failed three times in three without the fix. `test_a_list_may_start_at_a_write_that_is_yet_to_be_acknowledged` covers `--from`.
 
 ## Cost
 
@@ -36,5 +36,6 @@ None.
 
 `changes` first sends a `LASTONCE`, which is not admitted while the table is behind, so it looked safe. But one that is admitted before the commit jumps is answered with the rest.
 
-`changes` still checks `--from` against what the primary has applied, which was suspected of the same fault. In 15 such jumps, it never refused to start after a write that had been answered before it began.
+`changes` then still checked `--from` against what the primary has applied, which was suspected of the same fault. In 15 such jumps, it never refused to start after a write that had been answered before it began.
 It did refuse five of 15 runs that began before those writes were acknowledged. The log did end earlier as those began, so that was left.
+Since it reads through `CHANGES`, it takes the end from the primary's log, and waits until all of that is acknowledged. The bug stayed listed only because nobody had staged it again.

@@ -24,7 +24,15 @@ Over nine hand-overs with a round trip of 20 ms and a light load, run side by si
 
 Only that benchmark shows the elections. A marked test that paused the warm site for longer than a short log lasts was dropped, since no fix of this bug would pass it. The simulator cannot show the bug either: it charges nothing for deciding or copying writes, and its live site keeps its whole log. `Feed.AsksNoNodeForTheVotersUnlessItMustFindThem` covers the search. `test_sites.py` checks that a stranded copy says so, and can still be promoted.
 
-`test_a_copy_that_fell_out_of_the_log_catches_up_by_itself` is expected to fail. It stands for what is left to try: a stranded copy could fetch a snapshot of the live site. Its five voters would have to replace their state as one step of their own log, and keep the old state until then. That has not been built.
+`test_a_copy_that_fell_out_of_the_log_catches_up_by_itself` is expected to fail. It stands for what is left to try: a stranded copy could fetch a snapshot of the live site. Its five voters would have to replace their state as one step of their own log, and keep the old state until then. That has not been built. Three designs were worked through on paper:
+
+| Design | What stands in its way |
+|---|---|
+| The warm primary logs the difference between the two states as ordinary records. | The state is mixed until the last one, so a copy that can be promoted today could not be meanwhile. That risks writes which `WAITREMOTE` confirmed. |
+| It logs that difference into a space of its own, and one record then makes it the state. | The table needs room for both. Snapshots, restores and the comparison of hashes all assume that a record without a number changes nothing. |
+| One standby loads the live site's snapshot as it would a voter's, and keeps its old folder. It wins an election with its old log, and installs the snapshot as the first step of its own epoch, if that log still says `warm`. The others then load it from that voter. | The most promising. But that primary has applied what is not committed, which probes, rescues and the model rule out today, and its epoch must stay unopened for as long as two snapshots take. The simulator's live site must also learn to trim its log and give snapshots. |
+
+Installing the snapshot within the old primary's epoch is unsafe. Two logs of one epoch would differ, so a promotion that had been acknowledged could lose an election to the longer log.
 
 ## Cost
 

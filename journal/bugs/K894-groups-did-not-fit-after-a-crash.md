@@ -22,6 +22,7 @@ A tree that is too large to build again shares a full leaf's items with a neighb
 ## Test
 
 `NearlyFullGroups.FitAgainAfterALoad` writes 15 shapes of keys and groups until 97% is used, and loads them in another order. Eight of the first 13 failed without the fix.
+`FitAgainAfterALoadThoughTheirWritesPackedThem` stages what remains, and is expected to fail.
 
 ## Cost
 
@@ -30,3 +31,7 @@ After a load that filled its nodes whole, the first new key of each leaf splits 
 ## Tries and wrong guesses
 
 Always filling nodes whole was rejected, since the first writes after every load would then double the room in use.
+
+[A patch](../../experiments/repack-large-groups.patch) puts off the changes to large trees once seven eighths of the room is used, and builds them again at the end of the load. It passes the marked test. But that is one turn, which took 1.0 s of processor time for a group of 9.4 million keys.
+The changes that are put off need a bound, and reaching it means such a turn in the middle of a snapshot. That would outlast `transfer_idle`, so a node whose `find.memory` is merely too small might never finish loading, which is worse than this bug.
+Left to try: build one subtree in each turn, without ever leaving a link to a freed block for the scrubber to find.

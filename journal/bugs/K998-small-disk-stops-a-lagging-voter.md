@@ -8,7 +8,7 @@ A model that reviewed the code and the journal of release 0.7.0.
 
 ## How it showed
 
-It has not been staged. It is the rest of [K151](K151-log-takes-the-checkpoints-room.md) and [K269](K269-fold-has-no-room.md).
+A voter with 4 MiB free was stopped while the table grew by 45 MB. It then loaded no snapshot until it had more room. It is the rest of [K151](K151-log-takes-the-checkpoints-room.md) and [K269](K269-fold-has-no-room.md).
 
 ## Cause
 
@@ -22,7 +22,7 @@ Left to try: refuse writes that grow the table beyond what a majority's disks ca
 
 ## Test
 
-None yet.
+`test_a_voter_that_lags_goes_on_though_the_table_has_outgrown_its_disk` is expected to fail.
 
 ## Cost
 
@@ -30,4 +30,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+Two milder stagings did not show it. With 15 MB written early in a log of 55 MB, the voter folded its log piece by piece, and had its snapshot after 30 s. With a table that grew only from 40 to 45 MB, it had room at once.

@@ -11,6 +11,7 @@ from pathlib import Path
 from cluster import SMALL_LOG, STEADY, VOTERS, cursor_at
 from harness import eventually, tidecast
 from test_archive import changes, refusal, stop_once_committed
+from test_bulk import spawn  # noqa: F401
 from test_restore import back_up, lose_voters, start_voters
 
 
@@ -209,6 +210,24 @@ def test_the_log_holds_a_write_that_the_primary_has_answered_and_not_yet_applied
         lab.run("heal")
         assert all(writer.receive() > first for writer in (*writers, client))
         assert client.receive()[2].count(last) == 1
+
+
+def test_a_list_may_start_at_a_write_that_is_yet_to_be_acknowledged(start_lab, spawn):  # noqa: F811
+    lab = start_lab(4, settings={"timers.election": "5s"})
+    primary, client = lab.primary(), lab.client()
+    writers = [lab.client() for _ in range(50)]
+    for _ in range(3):
+        last = client.call("PUT", "first", 1) + len(writers)
+        lab.run("fault", "--to", primary, "--drop", 1)
+        for writer in writers:
+            writer.send("PUT", "large", os.urandom(65_000))
+        eventually(lambda: lab.info(primary)["newest_logged_seq"] == last)
+        listing = spawn("changes", "--json", "--from", last, "--server", lab.address(primary))
+        time.sleep(0.3)
+        lab.run("heal")
+        lines, complaint = listing.communicate(timeout=60)
+        assert [json.loads(line)["seq"] for line in lines.splitlines()] == [last], complaint
+        assert max(writer.receive() for writer in writers) == last
 
 
 def test_finding_a_time_is_a_seek_that_spares_the_primary(start_lab):

@@ -371,6 +371,24 @@ def test_a_voter_folds_the_start_of_a_log_whose_end_has_no_room(new_lab, tmp_pat
         assert "cannot be folded yet" in lab.log(4)
 
 
+@NEEDS_ROOT
+def test_a_voter_that_lags_goes_on_though_the_table_has_outgrown_its_disk(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
+        lab.up(4, memory="64MiB", settings={**SMALL_LOG, **SMALL_BUFFER, **STEADY})
+        lab.converge(write_some(lab))
+        lab.run("stop", 4)
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB)
+        write_some(lab, 450, 100_000, keys=450)
+        outgrow_the_room(lab)
+        lab.run("start", 4)
+        eventually(lambda: "loaded a snapshot" in lab.log(4) or "No space left" in lab.log(4))
+        with open_bug("K998"):
+            assert comes_true(lambda: "loaded a snapshot" in lab.log(4), 3)
+        (disk.folder / "ballast").unlink()
+        eventually(lambda: "loaded a snapshot" in lab.log(4))
+
+
 def test_a_paused_log_makes_room_for_a_table_that_has_grown(long_log):
     lab, folder = long_log
     with frozen(folder):

@@ -1,4 +1,5 @@
 // What happens as find.memory runs out.
+#include "base/test_open_bug.hpp"
 #include "groups/test_book.hpp"
 #include "groups/tree_edit.hpp"
 
@@ -159,6 +160,28 @@ TEST(NearlyFullGroups, FitAgainAfterALoad) {
     ASSERT_TRUE(loaded.table.end_load());
     EXPECT_EQ(count_refused(loaded, 0, accounts), 0) << accounts << " groups, parts of " << length;
   }
+}
+
+// Keys in falling order leave each leaf half full, and those between them then fill it.
+TEST(NearlyFullGroups, FitAgainAfterALoadThoughTheirWritesPackedThem) {
+  constexpr std::uint64_t kMemory = 4 << 20;
+  Random random(1);
+  std::vector<std::string> keys;
+  Book written(make_groups(kMemory, {kByAccount})), loaded(make_groups(kMemory, {kByAccount}));
+  const auto write = [&](const std::string& start) {
+    written.put(keys.emplace_back(start + digits(random, 44)));
+  };
+  while (written.room().used < kMemory * 99 / 100) write(position(1, 9'999'999 - keys.size()));
+  for (const std::string& key : std::vector(keys)) write(key);
+  ASSERT_EQ(count_refused(written, 1, 2), 0);
+  loaded.table.begin_load();
+  for (; !keys.empty(); keys.pop_back()) {
+    std::swap(keys.back(), keys[random.below(keys.size())]);
+    loaded.put(keys.back());
+  }
+  ASSERT_TRUE(loaded.table.end_load());
+  const std::size_t refused = count_refused(loaded, 1, 2);
+  expect_open_bug("K894", [&] { EXPECT_EQ(refused, 0); });
 }
 
 }  // namespace
