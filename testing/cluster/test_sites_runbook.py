@@ -183,7 +183,7 @@ def test_a_running_client_follows_a_move_and_status_warns_of_one_that_could_not(
         assert eventually(lambda: west.client(5, "reader").call("READ", "limit"))[1] == b"after"
 
     with open(east.site / "passwords", "a") as users:
-        users.write("branch read secret\n")
+        users.write(f"branch read {os.urandom(24).hex()}\n")
     east.configure()
     for site in (west, east):
         for voter in VOTERS:
