@@ -17,3 +17,25 @@ The host withheld 10 to 18% of the processors' time, so these figures **cannot s
 | | Refused, % | 41, 55, 14 | 58, 52, 11 |
 
 That commit lacks the libraries' later fixes, among them K914, which slows a mirror's writes.
+
+## After the changes of format
+
+Release 0.7.0 and 8987ad1 ran in turn, three times each, on a calm 32-core EPYC, with the labs of [the manual](../docs/performance.md#method).
+Each run had `--workload trading --mix 41,29,18,12 --seed 2027 --skew 0.96 --seconds 4`, on which nothing was tuned. No answer was wrong.
+
+| Run | Figure | 0.7.0 | 8987ad1 | Ratio of medians |
+|---|---|---|---|---|
+| 8 replicas, paced | Median lag, µs | 117, 135, 105 | 143, 135, 143 | 1.22 |
+| | p99, µs | 352, 315, 258 | 328, 295, 664 | 1.04 |
+| | Refused, % | 0.05, 0.18, 0.03 | 0.02, 0.07, 0.20 | |
+| 8 replicas, paced, real disk | Median lag, µs | 120, 117, 122 | 143, 137, 97 | 1.14 |
+| | Median acknowledgement, ms | 1.5, 1.8, 2.5 | 2.0, 2.5, 2.1 | 1.17 |
+| 8 replicas, top rate | Million writes/s | 1.26, 1.22, 1.35 | 1.24, 1.10, 1.06 | 0.87 |
+| Five nodes, top rate | Million writes/s | 1.94, 2.08, 2.06 | 2.00, 2.17, 2.18 | 1.05 |
+
+So the fixes cost about an eighth of the top rate where each standby has one thread, and about 20 µs of median lag. With appliers, no cost shows. Which fix costs what was not timed.
+An earlier set of runs, at f9cfd70, had a median lag of 156 to 166 µs. Half of that rise was the benchmark's own (K1200).
+
+With 30 million keys and six nodes, a plain replica stopped in 0.3 s under 0.7.0, and in 1.6 to 2.1 s under 8987ad1, which copies its table then (K204).
+**That lab gave no rate under 8987ad1.** In all three runs the benchmark found no primary for 10 s, while 0.7.0 carried 0.68, 1.26 and 1.42 million writes a second.
+Its five voters shared about 90 GB of disk, which is less than they require, and a voter now holds the room for its next checkpoint (K264). That is the likely cause, and it is not proved.
