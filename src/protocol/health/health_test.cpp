@@ -145,6 +145,18 @@ class Verdicts : public testing::Test {
   std::size_t replicas = 64;
 };
 
+TEST(LagTimer, SlowSyncsInARowNeverReadAsQuick) {
+  LagTimer syncs;
+  syncs.on_turn(Instant{10s}, Position{1}, Position{0});
+  syncs.on_turn(Instant{18s}, Position{2}, Position{1});
+  EXPECT_EQ(syncs.recent_lag(Instant{20s}, 1s), 8s);
+
+  syncs.on_turn(Instant{26s}, Position{2}, Position{2});
+  EXPECT_EQ(syncs.recent_lag(Instant{28s}, 1s), 0s);
+  syncs.on_turn(Instant{30s}, Position{3}, Position{2});
+  EXPECT_EQ(syncs.recent_lag(Instant{32s}, 1s), 2s);
+}
+
 TEST_F(Verdicts, ASlowDiskGivesWayToTheStandbyWithTheLongestLog) {
   standbys[2].received = Position{5};
   EXPECT_EQ(run(500ms, 200ms).value().successor, 3);

@@ -26,9 +26,9 @@ class LagTimer {
   // Of the sample under way. Zero if there is none.
   Duration waited(Instant now) const { return now - since_.value_or(now); }
   Duration lag(Instant now) const { return std::max(last_, waited(now)); }
-  // The same, without a sample that ended more than `memory` ago.
+  // The same, without a sample after which none began for `memory`.
   Duration recent_lag(Instant now, Duration memory) const {
-    return now - last_ended_ < memory ? lag(now) : waited(now);
+    return since_.value_or(now) - last_ended_ < memory ? lag(now) : waited(now);
   }
 
  private:
