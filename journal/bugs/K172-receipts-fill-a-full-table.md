@@ -18,19 +18,24 @@ Each name keeps the outcomes of its last 8,192 requests, which take about 112 Ki
 
 It is fixed in part. Every table has a margin beyond its capacity, of 5 MiB and a 256th, which a load has not needed since [K46](K46-checkpoint-does-not-fit.md). The records of names in use may now grow into it. So 32 more such names fit from a capacity of 4 MiB, and one more for each 38 MiB: about 400 in all in a table of 13 GB, where it was about 70. `restore` takes a book that is that full.
 
-A write may now say `SEEN`: its client has all its earlier outcomes. If there is no room for its page, the record drops its other pages. The libraries say so whenever nothing is unanswered. So a kill switch that is sent alone fits however many names there are, and so does a refused write that is sent again alone.
-The one exception is a record of an earlier release with at most 64 requests, which needs 240 bytes more, once.
-
-What remains is a write behind unanswered ones, or from a client that does not say `SEEN`. No complete fix exists for those. A table may hold a name for each 1.3 KiB, each name may ask again for its last 8,192 outcomes, and an outcome takes 12 bytes that nothing can derive. So the names of a full table can come to need 80 times its size, whatever room is kept. One of three promises must then give way: that such names are admitted, that they get their outcomes, or that an overwrite fits. `FULL` gives up the only one whose loss gives no wrong answer and turns no working program away.
+No complete fix exists for more names than that. A table may hold a name for each 1.3 KiB, each name may ask again for its last 8,192 outcomes, and an outcome takes 12 bytes that nothing can derive. So the names of a full table can come to need 80 times its size, whatever room is kept. One of three promises must then give way: that such names are admitted, that they get their outcomes, or that an overwrite fits. `FULL` gives up the only one whose loss gives no wrong answer and turns no working program away.
 
 ## Test
 
-`Room.ATableTakesOverwritesFromAnyNumberOfNamesThatHaveSeenTheirOutcomes` and `test_a_kill_switch_is_taken_though_other_names_have_used_all_the_room` cover `SEEN`. Without it, `Room.EvenASmallTableTakesOverwritesFrom32NamesInUse` goes on to 64 names, which is expected to fail. `test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_again` failed before.
+`Room.EvenASmallTableTakesOverwritesFrom32NamesInUse` goes on to 64 names, which is expected to fail. `test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_again` failed before.
+`test_names_that_have_used_all_the_room_cost_no_client_its_outcomes` fails with `SEEN`, and its last step is expected to fail without it.
 
 ## Cost
 
-`memory_used` can pass `memory_capacity` by that margin. On a table with no room left, `RECEIPT` no longer gives the outcomes from before a `SEEN`, and nor does a replaced holder learn its own: it gets `unknown`.
+`memory_used` can pass `memory_capacity` by that margin.
 
 ## Tries and wrong guesses
 
 Charging each name for its whole window when it first writes would spare the names in use. A full table would then take about 70 names in place of 3,000, and a stored table with many small names might no longer fit.
+
+### `SEEN`, built and taken back
+
+With [this patch](../../experiments/seen-outcomes.patch), a write could say that its client had all its earlier outcomes, and a record with no room then dropped them. The libraries said so whenever nothing was unanswered, so a kill switch always fitted.
+
+That gave up the second promise, and users of the libraries could tell. A holder that was replaced with a write unanswered got `unknown` once its successor had written, and `RECEIPT` lost outcomes that a library had received but its program had not yet recorded.
+Leaving the word to programs would not have helped the replaced holder, which never said it. An outcome that is lost cannot be asked for again, while `FULL` applies nothing and ends with a `FORGET`. So `SEEN` was removed before any release had it.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import eventually, run
+from harness import eventually, open_bug, run
 from resp_client import ReplyError
 
 CLIENTS = Path(__file__).parents[2] / "clients"
@@ -110,18 +110,28 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
     bare.call(*lab.client().once("new", 1), "PUT", "halt", "0")
 
 
-def test_a_kill_switch_is_taken_though_other_names_have_used_all_the_room(start_lab):
+def test_names_that_have_used_all_the_room_cost_no_client_its_outcomes(start_lab):
     lab = start_lab(4, memory="1MiB")
-    bare, keeper = lab.client(), Client([lab.address(0)], name="keeper", timeout=60)
-    assert all(keeper.write_all(Write().put("halt", "0") for _ in range(128)))
+    bare, keeper, older = lab.client(), Client([lab.address(0)], name="keeper", timeout=60), connect(lab)
+    kept = [outcome.sequence for outcome in keeper.write_all(Write().put("halt", "0") for _ in range(128))]
+    assert all(older.write_all(Write() for _ in range(127)))
+    older.submit(Write().put("halt", "0"))
+    older.flush()
+    eventually(lambda: bare.call("LASTONCE", "desk") == 128)
+    older.close()
+    newer = connect(lab)
     hogs = [Client([lab.address(0)], name=f"hog-{index}", timeout=60) for index in range(10)]
-    assert [hog.last_request() for hog in hogs] == [0] * 10
+    assert [each.last_request() for each in (newer, *hogs)] == [128] + [0] * 10
     for size in (10_000, 0):
         assert bare.pipeline(("PUT", f"{size}:{key}", bytes(size)) for key in range(300))[-1].code == "FULL"
     assert not all(all(hog.write_all(Write() for _ in range(8192))) for hog in hogs)
-    assert lab.read(4, "halt", after=keeper.write(Write().put("halt", "1")))[1] == b"1"
-    with pytest.raises(ReplyError, match="SEEN"):
-        bare.call("RECEIPT", "keeper", 128)
+
+    halts = [each.write_all([Write().put("halt", "1")])[0].status for each in (keeper, newer)]
+    assert older.next().status is Status.APPLIED
+    assert bare.pipeline(("RECEIPT", "keeper", request) for request in range(1, 129)) == kept
+    assert lab.read(4, "halt", after=bare.call("PUT", "halt", "2"))[1] == b"2"
+    with open_bug("K172"):
+        assert halts == [Status.APPLIED] * 2
 
 
 def test_a_request_that_may_have_been_applied_is_never_called_unapplied(lab):

@@ -93,16 +93,13 @@ void Window::number(Ticket ticket, std::string_view clauses, std::uint64_t reque
     return;
   }
   if (request == 0) request = ++*last_request_;
-  // A full table may then drop the earlier outcomes. A claim has taken room for the first few.
-  const bool has_seen_all = unanswered_.empty() && request > 64;
-  const std::string_view seen = has_seen_all ? "$4\r\nSEEN\r\n" : "";
-  const std::size_t most = opening_.size() + seen.size() + claim_words_.size() + clauses.size() +
+  const std::size_t most = opening_.size() + claim_words_.size() + clauses.size() +
                            2 * kMostRespFraming + kMostRespDigits;
   char* const start = room_in(unsent_, unsent_bytes_, most);
   const auto put = [](char* at, std::string_view words) { return at + words.copy(at, words.size()); };
-  char* const number = put(put_resp_header(start, '*', (has_seen_all ? 7 : 6) + ticket.words), opening_);
+  char* const number = put(put_resp_header(start, '*', 6 + ticket.words), opening_);
   char* const claim = put_resp_digits(number, static_cast<std::int64_t>(request));
-  const std::size_t size = put(put(put(claim, claim_words_), seen), clauses) - start;
+  const std::size_t size = put(put(claim, claim_words_), clauses) - start;
   unanswered_.push_back({std::move(ticket), request, size, clauses.size()});
   unanswered_bytes_ += size;
   unsent_bytes_ += size;

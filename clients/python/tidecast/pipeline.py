@@ -137,9 +137,6 @@ class Pipeline:
             entry = _Entry(size, outcome=self._fenced())
         else:
             request += 1
-            # A full table may then drop the earlier outcomes. A claim has taken room for the first few.
-            if self._settled == submitted and request > 64:
-                words = [encode_word("SEEN"), *words]
             entry = _Entry(size, request, b"*%d\r\n%b%b%b%b" % (
                 6 + len(words), self._opening, encode_number(request), self._claim_words, b"".join(words)))
         self._entries[submitted] = entry

@@ -27,7 +27,7 @@ struct Grammar {
 // The busiest come first.
 constexpr std::array<Grammar, 17> kClauses{{
     {"ADD", Verb::add, 4, "key offset delta"},
-    {"ONCE", Verb::once, 3, "client n CLAIM claim [SEEN]"},
+    {"ONCE", Verb::once, 3, "client n CLAIM claim"},
     {"PATCH", Verb::patch, 4, "key offset bytes"},
     {"PUT", Verb::put, 3, "key value"},
     {"ATMOST", Verb::at_most, 4, "key offset n"},
@@ -161,9 +161,7 @@ struct Build {
       if (clause.claim == 0)
         fail(
             "ERR ONCE needs a claim: send CLAIM client once, and put its reply in ONCE client n CLAIM claim");
-      const bool has_seen_all = words.size() > 2 && is(words[2], "SEEN");
-      if (has_seen_all) clause.offset = writes::kHasSeenAll;
-      words = words.subspan(has_seen_all ? 3 : 2);
+      words = words.subspan(2);
     }
     encoder.add(clause);
   }

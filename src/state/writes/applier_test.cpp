@@ -44,9 +44,7 @@ OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes)
       log.once({.client = client == 0 ? "gateway" : "auditor",
                 .request = request,
                 .body_hash = hash,
-                .paging = !OnceRecord::starts_page(request) ? Paging::none
-                          : request % 5 == 0                ? Paging::replace_all
-                                                            : Paging::add},
+                .paging = OnceRecord::starts_page(request) ? Paging::add : Paging::none},
                is_same && request > 1);
     }
     log.end_write();

@@ -111,6 +111,7 @@ class ItemReader {
       once.body_hash =
           is_wide ? wide_hash(stem % kExtended) : narrow_hash(stem % kExtended, stem >= kExtended);
       once.paging = static_cast<Paging>(kPaging.get(stem));
+      check(once.paging <= Paging::replace_narrow);
     }
     check(once.request != 0);
   }

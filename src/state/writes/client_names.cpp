@@ -228,20 +228,14 @@ bool ClientNames::find_page() {
   return is_there;
 }
 
-Paging ClientNames::find_room_for_page(const EncodedClause& once, Attempt& attempt) {
+Paging ClientNames::find_room_for_page(Attempt& attempt) {
   const NameState state = state_of(sender_.client);
-  const OnceRecord record(sender_);
-  const auto fits_in_place_of = [&, outcome = attempt.outcome](std::uint64_t freed) {
-    attempt.outcome = outcome;
-    return grow_record(attempt, sender_.client, state, {sender_.request, state.claim, state.tenure},
-                       static_cast<std::int64_t>(OnceRecord::page_cost() - freed));
-  };
-  const bool frees_narrow = record.has_outlived_narrow_page(table_, state.last_request);
-  if (fits_in_place_of(frees_narrow ? OnceRecord::page_cost(sizeof(NarrowReceipt)) : 0))
-    return frees_narrow ? Paging::replace_narrow : Paging::add;
-  const bool fits_alone = once.has_seen_all() &&
-                          fits_in_place_of(record.cost_of_pages(table_, OnceRecord::pages(sender_.request)));
-  return fits_alone ? Paging::replace_all : Paging::none;
+  const bool frees_narrow = OnceRecord(sender_).has_outlived_narrow_page(table_, state.last_request);
+  const std::uint64_t freed = frees_narrow ? OnceRecord::page_cost(sizeof(NarrowReceipt)) : 0;
+  if (!grow_record(attempt, sender_.client, state, {sender_.request, state.claim, state.tenure},
+                   static_cast<std::int64_t>(OnceRecord::page_cost() - freed)))
+    return Paging::none;
+  return frees_narrow ? Paging::replace_narrow : Paging::add;
 }
 
 void ClientNames::dismiss_sender() {
@@ -269,10 +263,6 @@ void ClientNames::try_store_receipts() {
 
 void ClientNames::add_page(const Once& once, Sequence by) {
   is_sound_ &= OnceRecord(once).add_page(table_, once, by);
-  if (once.paging == Paging::replace_all) {
-    ++changes_;
-    callers_name_->pages.reset();
-  }
   add_receipt(once, by);
   store_receipts();
 }

@@ -51,7 +51,7 @@ class ClientNames {
   Once log_request(BodyHash body_hash, const Outcome& outcome, Paging paging, ChangeEncoder& log) const;
   bool receipt_adds_page() { return sender_.request >= page_end_ && !find_page(); }
   // It may use the room that the write's changes free. None if the attempt is refused.
-  Paging find_room_for_page(const EncodedClause& once, Attempt& attempt);
+  Paging find_room_for_page(Attempt& attempt);
   [[gnu::always_inline]] void add_receipt(const Once& once, Sequence by) {
     writes_[added_] = by;
     std::construct_at(&receipts_[added_++], once, by);
@@ -67,8 +67,7 @@ class ClientNames {
   static constexpr std::size_t kSliceBytes = 1 << 20;
   static constexpr std::size_t kKnownNames = 256;
 
-  // What a connection's last sender had in its record, that only a claim, a forget or a drop of pages
-  // changes.
+  // What a connection's last sender had in its record, that only a claim or a forget changes.
   struct Known {
     std::uint64_t changes = 0;  // It holds while `changes_` is this.
     std::uint64_t claim = 0;

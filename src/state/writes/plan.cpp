@@ -217,11 +217,6 @@ class Plan::Builder {
     end_run();
     if (once.request == 1)
       add_common(Action::begin_name, {.key = once.client, .is_displaced = once.is_displaced});
-    if (once.paging == Paging::replace_all) {
-      add_common(
-          Action::drop_pages,
-          {.offset = OnceRecord::pages(once.request), .key = once.client, .is_displaced = once.is_displaced});
-    }
     run_.first = once;
     const std::size_t later_writes = record_.header.last() - next_.by;
     const std::size_t bytes =

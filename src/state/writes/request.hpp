@@ -49,9 +49,6 @@ constexpr std::uint64_t kAnyTime = ~0ULL;
 // write.
 constexpr std::size_t kMaxEqualsBytes = 64;
 
-// The offset of a once whose client has the outcomes of all its earlier requests.
-constexpr std::uint32_t kHasSeenAll = 1;
-
 struct Clause {
   Verb verb{};
   std::string_view key;      // Or the client's name.
