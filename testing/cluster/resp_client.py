@@ -88,7 +88,7 @@ class Client:
         reply = self.receive()
         if isinstance(reply, ReplyError) and reply.code != "FENCED":
             raise reply
-        return reply if isinstance(reply, int) else int(str(reply).split()[1])
+        return self.own(reply if isinstance(reply, int) else int(str(reply).split()[1]))
 
     def once(self, name, request):
         """The words that begin that request. It asks the primary for the claim."""

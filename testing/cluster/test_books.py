@@ -2,7 +2,7 @@
 import pickle
 import shutil
 
-from harness import eventually, open_bug, run, tidecast
+from harness import eventually, run, tidecast
 from resp_client import ReplyError
 from test_bindings import WITH_LIBRARY, build_c, build_java
 from test_find import HOLDERS, PATTERNS, Client, Refused, local_reader
@@ -64,6 +64,7 @@ def test_two_restores_that_share_their_numbers(start_lab, tmp_path):
     back_up(lab, tmp_path / "first")
     first_lost = write(lab, "lost")
     restore(lab, tmp_path / "first", tmp_path / "1")
+    inherited_claim = lab.client().claim_of("heir")
     second = write(lab, "second")
     lab.converge(second)
     back_up(lab, tmp_path / "second")
@@ -71,13 +72,17 @@ def test_two_restores_that_share_their_numbers(start_lab, tmp_path):
 
     # That option puts the numbers ahead of the date, as if the voters' clocks were four minutes behind.
     restore(lab, tmp_path / "second", tmp_path / "2", "--ignore-dates")
-    others_claim = lab.client().call("CLAIM", "stock")
+    others_book = lab.info(lab.primary())["book_id"]
     other = write(lab, "other")
     restore(lab, tmp_path / "second", tmp_path / "3", "--ignore-dates")
     claim = lab.client().call("CLAIM", "stock")
-    reply, = lab.client().pipeline([("WRITE", "ONCE", "stock", 1, "CLAIM", others_claim, "PUT", "k", "v")])
-    with open_bug("K1001", shows=claim == others_claim):
-        assert isinstance(reply, ReplyError)
+    for command in (("WRITE", "ONCE", "stock", 1, "CLAIM"), ("CLAIM", "stock"), ("RELEASE", "stock")):
+        replies = lab.client().pipeline((*command, each) for each in (claim, f"{others_book}:{claim}"))
+        assert [str(reply).split()[:2] for reply in replies] == [["ERR", "NEEDSBOOK"], ["FENCED", str(claim)]]
+    assert lab.client().call("WRITE", "ONCE", "stock", 1, "CLAIM", lab.client().own(claim)) > claim
+    for resent in (claim, f"{others_book}:{claim}"):
+        assert isinstance(*lab.client().pipeline([("WRITE", "ONCE", "stock", 1, "CLAIM", resent)]), ReplyError)
+    assert lab.client().call("WRITE", "ONCE", "heir", 1, "CLAIM", inherited_claim) > claim
     own = write(lab, "own")
     # One more election in either founding would have kept them apart by chance.
     other = SequenceNumber.parse(f"{other.book:016x}:{own}")

@@ -70,6 +70,32 @@ def test_no_write_is_lost_or_doubled(cluster, verb):
     assert cluster.total("malformed_frames") == cluster.total("hash_mismatches") == 0
 
 
+def test_a_restored_clusters_write_without_books_gets_its_outcome_when_it_is_sent_again(cluster, tmp_path):
+    cluster.lab.converge(cluster.lab.client().call("PUT", "k", "v"))
+    older("backup", "--server", cluster.lab.address(5), tmp_path / "backup")
+    cluster.take_down()
+    for node in range(7):
+        Path(cluster.entries[node]["table"]).unlink(missing_ok=True)
+        shutil.rmtree(tmp_path / f"lab/node-{node}", ignore_errors=True)
+    for node in VOTERS:
+        shutil.rmtree(cluster.entries[node]["data"], ignore_errors=True)
+        older("restore", tmp_path / "backup", "--data", cluster.entries[node]["data"])
+    cluster.bring_up(OLDER)
+    claim = cluster.lab.client().call("CLAIM", "desk")
+    assert claim >= 2**49
+
+    def write(request, claim=claim):
+        return "WRITE", "ONCE", "desk", request, "CLAIM", claim, "UNCHANGED", "k", seen, "PUT", "other", "v"
+
+    seen = claim
+    first = cluster.lab.client().call(*write(1))
+    cluster.upgrade()
+    client = cluster.lab.client()
+    replies = client.pipeline(write(request, each) for request in (1, 2) for each in (claim, client.own(claim)))
+    assert replies[:2] == [first] * 2 and all("NEEDSBOOK" in str(reply) for reply in replies[2:])
+    assert client.call("LASTONCE", "desk") == 1
+
+
 def test_the_way_back_is_a_backup_since_the_older_release_refuses_the_folders(cluster, tmp_path):
     lab = cluster.lab
     lab.converge(lab.client().call("PUT", "k", "before"))

@@ -18,12 +18,13 @@ void Claimant::begin(Errand errand) {
   sends_ = 0;
 }
 
-std::vector<std::string> Claimant::command() {
+std::vector<std::string> Claimant::command(const Roster& roster) {
   ++sends_;
   // No claim has this number, and the refusal names the holder.
   if (!holder_) return {"CLAIM", name_, std::to_string(kMaxSequence)};
-  if (errand_ == Errand::release) return {"RELEASE", name_, std::to_string(*holder_)};
-  return {"CLAIM", name_, std::to_string(*holder_), std::to_string(token_), std::to_string(free_at_)};
+  const std::string holder = roster.own(*holder_).text();
+  if (errand_ == Errand::release) return {"RELEASE", name_, holder};
+  return {"CLAIM", name_, holder, std::to_string(token_), std::to_string(free_at_)};
 }
 
 Claimant::Progress Claimant::on_reply(const Reply& reply) {

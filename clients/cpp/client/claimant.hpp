@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/roster.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast::client {
@@ -23,7 +24,7 @@ class Claimant {
 
   void begin(Errand errand);
   // Call it for each send.
-  std::vector<std::string> command();
+  std::vector<std::string> command(const Roster& roster);
   // Any error but FENCED or OUTDATED is thrown as Rejected. It ends the errand, unless a copy may have been
   // applied.
   Progress on_reply(const Reply& reply);

@@ -283,10 +283,17 @@ void Pipeline::resume(Lock& lock) {
     claimant_.begin(Claimant::Errand::claim);
     finish_errand(lock);
   }
-  // The primary of a new cluster has no id until its epoch is open.
-  if (primary_->cluster_id().empty()) primary_->take_info(ask_primary(lock, {"INFO"}));
-  window_.resume(claimant_.claim(), to_number(ask_primary(lock, {"LASTONCE", name_})));
+  learn_id(lock);
+  const std::uint64_t last_request = to_number(ask_primary(lock, {"LASTONCE", name_}));
+  window_.resume(cluster_.roster().own(claimant_.claim()), last_request);
   lost_since_.reset();
+}
+
+// The primary of a new cluster has no id until its epoch is open, as it is once it has answered a claim.
+void Pipeline::learn_id(Lock& lock) {
+  if (!primary_->cluster_id().empty()) return;
+  primary_->take_info(ask_primary(lock, {"INFO"}));
+  cluster_.bind(*primary_);
 }
 
 void Pipeline::check_move(Lock& lock) {
@@ -322,7 +329,8 @@ void Pipeline::disconnect() {
 void Pipeline::finish_errand(Lock& lock) {
   for (int sends = 0; claimant_.errand() != Claimant::Errand::none; ++sends) {
     if (sends == kMostErrandSends) throw Unavailable("the primary keeps refusing this name's claim");
-    const Reply& reply = ask_primary(lock, claimant_.command());
+    if (sends > 0) learn_id(lock);
+    const Reply& reply = ask_primary(lock, claimant_.command(cluster_.roster()));
     const Claimant::Progress progress = claimant_.on_reply(reply);
     if (progress == Claimant::Progress::fenced) window_.fence(reply.text);
     if (progress != Claimant::Progress::done) continue;

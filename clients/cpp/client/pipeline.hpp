@@ -56,6 +56,7 @@ class Pipeline {
   void receive(std::size_t most, bool may_wait);
   Duration on_silence(Duration silence);
   void resume(Lock& lock);
+  void learn_id(Lock& lock);
   // Before anything is sent to a new primary.
   void check_move(Lock& lock);
   void disconnect();

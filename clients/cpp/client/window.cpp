@@ -53,12 +53,12 @@ Window::Window(std::string_view name) {
   for (const std::string_view word : {std::string_view("WRITE"), {"ONCE"}, name}) append_word(opening_, word);
 }
 
-void Window::resume(std::uint64_t claim, std::uint64_t last_request) {
+void Window::resume(SequenceNumber claim, std::uint64_t last_request) {
   require(!needs_new_claim_ || !fenced_by_.empty(), "no number is given that a lost connection carries");
   last_request_ = last_request;
   claim_words_.clear();
   append_word(claim_words_, "CLAIM");
-  append_number(claim_words_, static_cast<std::int64_t>(claim));
+  append_word(claim_words_, claim.text());
   for (const Deferred& write : std::exchange(deferred_, {})) {
     // If a lost connection has used its number, a copy under that number gets the outcome.
     const bool is_decided = write.was_abandoned && write.request <= last_request;

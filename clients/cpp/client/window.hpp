@@ -53,7 +53,7 @@ class Window {
   // That of the write which settle() takes next.
   std::uint64_t oldest_request() const { return unanswered_.front().request; }
   // No write may be unanswered in any of these three.
-  void resume(std::uint64_t claim, std::uint64_t last_request);
+  void resume(SequenceNumber claim, std::uint64_t last_request);
   void stop() { last_request_.reset(); }
   // A lost connection has a write whose number was left unused. Under the same claim, it could be applied
   // among later writes.

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from .connection import ErrorReply, encode_command
 from .errors import Error
+from .sequences import text_of, to_send
 
 _NO_SUCH_CLAIM = 2**53 - 1  # The refusal of it names the holder.
 _NO_SUCH_WRITE = 2**53 - 1  # No copy with it is applied, and the refusal names a write.
@@ -44,7 +45,7 @@ class Claimant:
         self._token = self._token or 1 + secrets.randbits(62)
         self._errand = _Errand(verb, self.claim or None)
 
-    def command(self) -> bytes:
+    def command(self, book: str) -> bytes:
         """Call it for each send."""
         assert self._errand
         verb, holder, free_at, sends = self._errand
@@ -52,7 +53,7 @@ class Claimant:
         if holder is None:
             return encode_command("CLAIM", self._name, _NO_SUCH_CLAIM)
         more = [self._token, free_at] if verb == "CLAIM" else []
-        return encode_command(verb, self._name, holder, *more)
+        return encode_command(verb, self._name, text_of(to_send(holder, book)), *more)
 
     def on_reply(self, reply: Any) -> None:
         assert self._errand

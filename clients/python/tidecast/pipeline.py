@@ -215,8 +215,9 @@ class Pipeline:
             claimant.begin("CLAIM")
             self._finish_errand()
         self.shown.on_acknowledged(claimant.claim)  # Reads then see all that earlier holders wrote.
-        self._claim_words = encode_word("CLAIM") + encode_number(claimant.claim)
         request = _number(self._ask_primary(lambda: encode_command("LASTONCE", self._name)))
+        claim = text_of(to_send(claimant.claim, self._cluster.roster.book))
+        self._claim_words = encode_word("CLAIM") + encode_word(claim)
         self.ledger = self.draft = self.ledger._replace(request=request)
         self._is_numbering = True
 
@@ -224,7 +225,8 @@ class Pipeline:
         for _ in range(_MOST_ERRAND_SENDS):
             if not self._claimant.errand:
                 return
-            self._claimant.on_reply(self._ask_primary(self._claimant.command))
+            reply = self._ask_primary(lambda: self._claimant.command(self._cluster.roster.book))
+            self._claimant.on_reply(reply)
         raise Unavailable("the primary keeps refusing this name's claim")
 
     def _ask_primary(self, command: Callable[[], bytes]) -> Any:

@@ -1,6 +1,7 @@
 #include "resp/replies.hpp"
 
 #include "base/error.hpp"
+#include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -36,6 +37,7 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
       return fmt::format("FENCED {} {} this name {}", outcome.number,
                          outcome.status == writes::Status::fenced ? "unapplied" : "unknown",
                          outcome.number == 0 ? "has no claim" : "is held by another claim");
+    case writes::Status::needs_book: return std::string(kNeedsBookError);
     case writes::Status::not_primary: return describe_misdirection(batch.primary, condition);
     default: return "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE";
   }

@@ -1,24 +1,22 @@
 #include "resp/sequence_word.hpp"
 
-#include "base/books.hpp"
 #include "feed/source.hpp"
 #include "resp/words.hpp"
 #include "table/viewer.hpp"
 
 namespace tidecast::resp {
 
-SequenceNumber to_sequence(std::string_view word) {
+SequenceNumber to_sequence(std::string_view word, std::string_view what) {
   constexpr std::size_t kMostDigits = 16;
   const std::optional<Cursor> named = word.size() > kMostDigits ? parse_cursor(word) : std::nullopt;
-  if (!named) return to_number(word, "a sequence number", 0, kMaxSequence);
+  if (!named) return to_number(word, what, 0, kMaxSequence);
   return number_of(*named);
 }
 
-std::optional<std::uint64_t> BookCheck::to_own(std::string_view word) const {
-  const SequenceNumber number = to_sequence(word);
+bool BookCheck::is_own(SequenceNumber number) const {
   if (needs_book(number)) fail("{}", kNeedsBookError);
   const ClusterId own = source ? source->book() : ClusterId{};
-  if (is_of_book(number, own.value)) return number;
+  if (is_of_book(number, own.value)) return true;
   if (!own) fail("STALE starting 0");
   // What a book has inherited never changes, so a stale table tells it as well as a current one.
   table::Viewer viewer(*table);
@@ -26,7 +24,7 @@ std::optional<std::uint64_t> BookCheck::to_own(std::string_view word) const {
   Reading reading;
   do reading = viewer.read(Instant::min(), number, {});
   while (reading.reason == table::Viewer::kBusy && Clock::now() < end);
-  return reading ? std::optional(number.value) : std::nullopt;
+  return static_cast<bool>(reading);
 }
 
 }  // namespace tidecast::resp

@@ -2,6 +2,7 @@
 // writes.
 #pragma once
 
+#include "base/books.hpp"
 #include "table/view.hpp"
 #include "tidecast/reader.hpp"
 
@@ -15,14 +16,19 @@ constexpr std::string_view kNeedsBookError =
     "ERR NEEDSBOOK two restored clusters may both have used that number: pass it as book:number, with the "
     "book_id in the INFO of the node that gave it, or upgrade the library";
 
-// Throws an Error for the client if it is malformed.
-SequenceNumber to_sequence(std::string_view word);
+// Both throw an Error for the client if it is malformed.
+SequenceNumber to_sequence(std::string_view word, std::string_view what = "a sequence number");
+inline SequenceNumber to_claim(std::string_view word) { return to_sequence(word, "a claim"); }
 
 // Tells whose a number in a write is. The log has no room for its book.
 struct BookCheck {
-  // Empty unless the node's book has given or inherited it. Throws an Error for the client if it is
-  // malformed or needs a book, or if the node has yet to learn its own.
-  std::optional<std::uint64_t> to_own(std::string_view word) const;
+  // Whether the node's book has given or inherited it. Throws an Error for the client if it needs a book, or
+  // if the node has yet to learn its own.
+  bool is_own(SequenceNumber number) const;
+  // The same, as the sequencer takes it. Another book's claim becomes the highest number, which is nobody's.
+  std::uint64_t own_claim(SequenceNumber claim) const {
+    return claim < kMaxSequence && (is_of_book(claim, 0) || is_own(claim)) ? claim.value : kMaxSequence;
+  }
 
   const feed::Source* source = nullptr;
   const table::View* table = nullptr;

@@ -127,6 +127,7 @@ struct Build {
   const BookCheck& books;
   writes::WriteEncoder encoder;
   bool has_foreign = false;  // A guard's number is of another book, and is encoded as its complement.
+  bool lacks_book = false;
 
   // Each kind of clause gets its own code, with only the checks that apply to it.
   template <std::size_t... kIndex>
@@ -146,9 +147,10 @@ struct Build {
     writes::Clause clause;
     fill(clause, grammar.verb, words);
     if (grammar.verb == Verb::unchanged) {
-      const std::optional<std::uint64_t> own = books.to_own(words[2]);
-      clause.number = own ? *own : ~std::min<std::uint64_t>(to_sequence(words[2]).value, kMaxSequence);
-      has_foreign |= !own;
+      const SequenceNumber seen = to_sequence(words[2]);
+      const bool is_foreign = !defers(seen) && !books.is_own(seen);
+      clause.number = is_foreign ? ~std::min<std::uint64_t>(seen.value, kMaxSequence) : seen.value;
+      has_foreign |= is_foreign;
     }
     const std::int64_t number =
         grammar.is_number ? to_number(clause.bytes, "an int64", -kMaxInteger, kMaxInteger) : 0;
@@ -157,13 +159,21 @@ struct Build {
     words = words.subspan(grammar.words);
     if (clause.verb == Verb::once) {
       // Only a claim tells a name's users apart, and a late copy from the next user's request.
-      if (words.size() >= 2 && is(words[0], "CLAIM")) clause.claim = to_claim(words[1]);
+      const SequenceNumber claim =
+          words.size() >= 2 && is(words[0], "CLAIM") ? to_claim(words[1]) : SequenceNumber();
+      clause.claim = defers(claim) ? claim.value : books.own_claim(claim);
       if (clause.claim == 0)
         fail(
             "ERR ONCE needs a claim: send CLAIM client once, and put its reply in ONCE client n CLAIM claim");
       words = words.subspan(2);
     }
     encoder.add(clause);
+  }
+
+  // A numbered write may be a copy of one that an earlier release applied, which only the sequencer can tell.
+  [[gnu::always_inline]] bool defers(SequenceNumber number) {
+    if (!needs_book(number) || !tally.once) return false;
+    return lacks_book = true;
   }
 
   // The limits also keep the encoder within its room.
@@ -191,6 +201,12 @@ struct Build {
   return write;
 }
 
+// A later command of a transaction has no once, and the whole is encoded again.
+[[gnu::cold]] void mark_lack_of_book(std::byte* room) {
+  const writes::EncodedClause once(room);
+  if (once.verb() == Verb::once) store_at(room + (once.bytes().data() - room), once.claim() | writes::kLacksBook);
+}
+
 // Each clause may come with a load, and so may the one that is too many.
 constexpr std::size_t kRoomBytes =
     kMaxWriteBytes + (2 * kMaxClauses + 1) * writes::WriteEncoder::kMostFraming;
@@ -206,13 +222,12 @@ Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope) {
     if (!build.take_any(std::make_index_sequence<kClauses.size()>()))
       fail("ERR unknown clause {} at index {}", quote(build.words[0]), tally.clauses);
   }
+  if (build.lacks_book) mark_lack_of_book(room_.get());
   return build.has_foreign ? finish_with_foreign(build.encoder, room_.get()) : build.encoder.finish();
 }
 
 bool is_clause(std::string_view word) {
   return std::ranges::any_of(kClauses, [&](const Grammar& each) { return is(word, each.name); });
 }
-
-std::uint64_t to_claim(std::string_view word) { return to_number(word, "a claim", 0, kMaxSequence); }
 
 }  // namespace tidecast::resp

@@ -24,6 +24,7 @@ class WriteBuilder {
 
   // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
   Bytes encode(Words words, Tally& tally, const Scope& scope);
+  const BookCheck& books() const { return books_; }
 
  private:
   BookCheck books_;
@@ -32,8 +33,6 @@ class WriteBuilder {
 
 // Whether `word` starts a clause.
 bool is_clause(std::string_view word);
-// Throws an Error for the client unless `word` is a claim's number, or 0 for none.
-std::uint64_t to_claim(std::string_view word);
 // Throws an Error for the client if `key` is too long.
 [[gnu::always_inline]] inline void check_key(std::string_view key) {
   if (key.size() > kMaxKeyBytes) {

@@ -78,9 +78,12 @@ NameState ClientNames::recall(std::string_view name) {
 void ClientNames::admit(const EncodedClause& once, Attempt& attempt) {
   dismiss_sender();
   const NameState state = recall(once.key());
-  if (!state.expects(once))
-    return attempt.answer(once.claim() == state.claim ? find_receipt(once, state)
-                                                      : answer_fenced(once, state_of(once.key())));
+  if (!state.expects(once)) {
+    if (once.claim() == state.claim) return attempt.answer(find_receipt(once, state));
+    const NameState whole = state_of(once.key());
+    return attempt.answer(once.claim() >= kLacksBook ? answer_without_book(once, whole)
+                                                     : answer_fenced(once, once.claim(), whole));
+  }
   sender_ = {.client = once.key(), .request = state.last_request + 1, .is_displaced = state.is_displaced};
   page_end_ = admitted_ = sender_.request;
   attempt.differs |= state.is_displaced;
@@ -172,10 +175,10 @@ std::optional<Outcome> ClientNames::answer_claim(const EncodedClause& clause, co
 //
 // Only a claim proves that the record covers all of its sender's requests. A bare ONCE may have been applied
 // before a FORGET.
-Outcome ClientNames::answer_fenced(const EncodedClause& clause, const NameState& state) const {
+Outcome ClientNames::answer_fenced(const EncodedClause& clause, std::uint64_t claim, const NameState& state) const {
   const Outcome in_doubt{.status = Status::fenced_in_doubt, .number = state.claim};
-  if (state.claim == 0 || clause.claim() != state.tenure.predecessor.claim) return in_doubt;
-  const bool is_bare = clause.claim() == 0;
+  if (state.claim == 0 || claim != state.tenure.predecessor.claim) return in_doubt;
+  const bool is_bare = claim == 0;
   if (static_cast<std::uint64_t>(clause.number()) > state.tenure.predecessor.last_request) {
     return is_bare ? in_doubt : Outcome{.status = Status::fenced, .number = state.claim};
   }
@@ -183,6 +186,16 @@ Outcome ClientNames::answer_fenced(const EncodedClause& clause, const NameState&
   const bool is_lost =
       outcome.status == Status::too_old || (is_bare && outcome.status == Status::different_body);
   return is_lost ? in_doubt : outcome;
+}
+
+// Only the releases with narrow receipts applied such a request, and a copy still gets the outcome they gave.
+Outcome ClientNames::answer_without_book(const EncodedClause& once, const NameState& state) const {
+  const std::uint64_t claim = once.claim() - kLacksBook;
+  const Outcome outcome = claim == state.claim ? find_receipt(once, state) : answer_fenced(once, claim, state);
+  const bool is_kept = outcome.status == Status::done || outcome.status == Status::guard;
+  const std::optional kept =
+      is_kept ? OnceRecord(once.key(), state.is_displaced).receipt(table_, once.number()) : std::nullopt;
+  return kept && kept->body_hash.is_narrow ? outcome : Outcome{.status = Status::needs_book};
 }
 
 Outcome ClientNames::find_receipt(const EncodedClause& clause, const NameState& state) const {

@@ -83,7 +83,8 @@ class ClientNames {
                                             Sequence last) const;
   std::optional<Outcome> answer_claim(const EncodedClause& clause, const NameState& state,
                                       Sequence last) const;
-  Outcome answer_fenced(const EncodedClause& clause, const NameState& state) const;
+  Outcome answer_fenced(const EncodedClause& clause, std::uint64_t claim, const NameState& state) const;
+  Outcome answer_without_book(const EncodedClause& once, const NameState& state) const;
   Outcome find_receipt(const EncodedClause& clause, const NameState& state) const;
   bool grow_record(Attempt& attempt, std::string_view name, const NameState& from, const NameState& to,
                    std::int64_t for_pages) const;

@@ -42,6 +42,9 @@ constexpr bool reads_number(Verb verb) {
 
 // A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
 constexpr std::uint64_t kAnyClaim = ~0ULL;
+// In the claim of a once, if that or a guard's number needs a book and has none. No claim has this bit, so the
+// write is never applied.
+constexpr std::uint64_t kLacksBook = 1ULL << 63;
 // For a claim that does not say when its name was free.
 constexpr std::uint64_t kAnyTime = ~0ULL;
 
@@ -90,6 +93,7 @@ enum class Status : std::uint8_t {
   fenced_in_doubt,    // The same, but the record does not say whether an earlier copy was applied.
   outdated,           // A claim's `since` has not been given out. The name has no holder at write `number`.
   outdated_in_doubt,  // It is too old instead, so an earlier copy may have been applied and forgotten.
+  needs_book,
 };
 
 enum class GuardReason : std::uint8_t {
