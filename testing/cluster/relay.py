@@ -1,7 +1,20 @@
 """Stands between clients and one node, to hold, change or lose what they say."""
+import re
 import socket
 import threading
 from contextlib import suppress
+
+# How the ECHO ends that follows each of a library's commands, and so does its reply.
+_TAG = re.compile(rb"\$8\r\n[0-9a-f]{8}\r\n\Z")
+
+
+def last_tag(data):
+    return found[0] if (found := _TAG.search(data[-14:])) else b""
+
+
+def forged(reply, data):
+    """In place of the reply to the request in `data`, or of the reply that `data` is."""
+    return reply + last_tag(data)
 
 
 class Link:

@@ -27,7 +27,7 @@ def test_a_lost_claim_fences_nobody_through_a_restart_of_all_voters(lab):
 
     def lose_first_claim(link, data):
         words = data.split(b"\r\n")[2::2]
-        if lost or words[:3] != [b"CLAIM", b"desk", b"0"] or words[-1] == b"%d" % (2**53 - 1):
+        if lost or words[:3] != [b"CLAIM", b"desk", b"0"] or words[4] == b"%d" % (2**53 - 1):
             return data
         for number in range(3):
             lost.append(lab.client().call("PUT", "other", number))

@@ -13,7 +13,7 @@ import pytest
 import redis
 
 from harness import eventually, open_bug
-from relay import Relay
+from relay import Relay, forged
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
@@ -199,7 +199,7 @@ def test_a_late_copy_of_a_claim_does_not_undo_a_forget(relayed, relay):
 
 def test_a_release_that_is_forbidden_when_sent_again_fences_nobody(relayed, relay):
     def forbid(link, data):
-        return link.client.sendall(b"-NOPERM not that name\r\n") if b"RELEASE" in data else data
+        return link.client.sendall(forged(b"-NOPERM not that name\r\n", data)) if b"RELEASE" in data else data
 
     def lose_answer(link, _):
         relay.on_request = forbid
@@ -216,7 +216,7 @@ def test_a_release_that_is_forbidden_when_sent_again_fences_nobody(relayed, rela
 
 def test_a_claim_that_is_forbidden_when_sent_again_takes_no_name_back(relayed, relay):
     def forbid(link, data):
-        return link.client.sendall(b"-NOPERM not that name\r\n") if b"CLAIM" in data else data
+        return link.client.sendall(forged(b"-NOPERM not that name\r\n", data)) if b"CLAIM" in data else data
 
     def lose_answer(link, _):
         relay.on_request = forbid
@@ -241,7 +241,7 @@ def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, re
         client.write(Write().put("k", "v"))
     assert client.next()
     assert client.read("k").values == [b"v"]
-    relay.on_reply = lambda link, data: b"*2\r\n:99\r\n$-1\r\n" if data.startswith(b"*3\r\n:") else data
+    relay.on_reply = lambda link, data: forged(b"*2\r\n:99\r\n$-1\r\n", data) if data.startswith(b"*3\r\n:") else data
     with pytest.raises(Error, match="not that of a Tidecast node"):
         client.read("k", "other")
 
@@ -298,7 +298,7 @@ def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):
 def test_voters_that_another_cluster_told_of_are_forgotten(lab, relay, start_lab):
     drill = start_lab(4)
     relay.port = drill.node(drill.primary())["port"]
-    relay.on_reply = lambda link, data: b"-BEHIND\r\n" if data.startswith(b"*2\r\n:") else data
+    relay.on_reply = lambda link, data: forged(b"-BEHIND\r\n", data) if data.startswith(b"*2\r\n:") else data
     lab.client().call("PUT", "k", "live")
     client = connect(relay.address, lab.address(5), read_timeout=10)
     assert client.read("k").values == client.read("k").values == [b"live"]
@@ -380,7 +380,7 @@ def test_a_login_that_outlasts_its_try_is_kept_until_its_node_ends(has_restarted
 def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):
     relay.port = lab.node(5)["port"]
     relay.on_request = lambda link, data: (
-        link.client.sendall(b"-NOPERM this user may not read 'k'\r\n") if b"READAFTER" in data else data)
+        link.client.sendall(forged(b"-NOPERM this user may not read 'k'\r\n", data)) if b"READAFTER" in data else data)
     assert connect(relay.address, lab.address(6), read_timeout=10).read("k").values == [None]
     with pytest.raises(Error, match="NOPERM"):
         connect(relay.address, read_tries=1).read("k")
@@ -474,7 +474,7 @@ def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
     clients = [connect(relay.address, name=name, read_timeout=10) for name in ("reads", "lists")]
     lost = clients[0].write(Write().put("k", "v")) + 1
     reading = b"*2\r\n:%d\r\n$-1\r\n" % lost
-    relay.on_reply = lambda link, data: reading if data.startswith(b"*2\r\n:") else data
+    relay.on_reply = lambda link, data: forged(reading, data) if data.startswith(b"*2\r\n:") else data
     assert [client.read("k").sequence for client in clients] == [lost] * 2
     relay.on_reply = lambda link, data: data
     lab.run("kill", "all")
@@ -490,7 +490,7 @@ def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
 @pytest.mark.main_thread
 def test_a_read_that_spans_a_power_cut_does_not_hide_a_signal_handlers_discarded_read(lab, relay):
     def read_and_lose_power(*_):
-        relay.on_reply = lambda link, data: reading if data.startswith(b"*2\r\n:") else data
+        relay.on_reply = lambda link, data: forged(reading, data) if data.startswith(b"*2\r\n:") else data
         assert client.read("k").sequence == lost
         relay.on_reply = lambda link, data: data
         for step in ("kill", "start", "wait"):

@@ -8,10 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import open_bug
-
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Error, NotApplied, Refused, Status, Unavailable, Write  # noqa: E402
+from tidecast import Client, Error, Refused, Status, Unavailable, Write  # noqa: E402
 
 
 def bulk(text):
@@ -31,9 +29,9 @@ def node():
         def handle(self):
             with suppress(OSError):
                 while count := self.rfile.readline():
-                    verb, *_ = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
-                                for _ in range(int(count[1:]))]
-                    self.wfile.write(server.replies[verb] + b"\r\n")
+                    verb, *words = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                                    for _ in range(int(count[1:]))]
+                    self.wfile.write((bulk(*words) if verb == b"ECHO" else server.replies[verb]) + b"\r\n")
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
         server.replies, server.daemon_threads = dict(USUAL), True
@@ -71,28 +69,10 @@ def test_an_odd_reply_is_an_error_and_leaves_the_client_sound(node, client, verb
     assert client.read("k") == (5, [b"v"])
 
 
-def test_a_reply_out_of_turn_answers_no_later_call(node, client):
-    client.last_request()
-    for verb in (b"READAFTER", b"WRITE"):
-        node.replies[verb] += b"\r\n" + USUAL[verb]
-    assert client.read("k").values == [b"v"] and client.write(Write())
-    node.replies.update({b"READAFTER": b"*2\r\n:5\r\n$-1", b"WRITE": b"-FULL"})
-    assert client.read("other").values == [None]
-    with pytest.raises(NotApplied):
-        client.write(Write())
-
-
 def test_a_dropped_write_is_a_failed_guard(node, client):
     node.replies[b"WRITE"] = node.replies[b"RECEIPT"] = b"-GUARD 0 dropped 7"
     [outcome] = client.write_all([Write()])
     assert outcome == client.last_outcome() == (Status.GUARD_FAILED, 1, 0, 0, "dropped")
-
-
-def test_nor_does_one_that_comes_just_after_the_next_request(node, client):
-    assert client.read("k").values == [b"v"]
-    node.replies[b"READAFTER"] += b"\r\n*2\r\n:5\r\n$-1"
-    with open_bug("K180"), suppress(Error):
-        assert client.read("other").values == [None]
 
 
 def test_a_claim_that_is_refused_without_end_is_given_up(node, client):

@@ -78,6 +78,13 @@ TEST(Client, AReplyOutOfTurnAnswersNoLaterWrite) {
   EXPECT_EQ(client.write(Write()).status, Outcome::Status::full);
 }
 
+TEST(Client, NorDoesOneThatComesAfterTheNextRequest) {
+  ScriptedNode node({":0", ":5", ":5\r\n-GUARD 1 limit", "-GUARD 1 limit"});
+  Client client(options({node.server()}));
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+  EXPECT_EQ(client.write(Write()).status, Outcome::Status::guard_failed);
+}
+
 TEST(Client, AnOutcomeThatNoNodeGivesLeavesItsWritePending) {
   for (const char* odd : {"-GUARD 0 limit", "-GUARD 4294967297 limit", ":9007199254740992"}) {
     ScriptedNode node({":0", odd, ":5"});

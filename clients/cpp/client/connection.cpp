@@ -9,6 +9,18 @@ namespace {
 
 constexpr std::size_t kLeastRoom = 32 * 1024;
 
+// The reply to its ECHO.
+class Tag {
+ public:
+  explicit Tag(std::uint32_t number) {
+    for (std::size_t at = 11; at >= 4; --at, number /= 16) bytes_[at] = "0123456789abcdef"[number % 16];
+  }
+  std::string_view encoded() const { return {bytes_.data(), bytes_.size() - 1}; }
+
+ private:
+  std::array<char, 15> bytes_{"$8\r\n00000000\r\n"};
+};
+
 void reject_error(const Reply& reply) {
   if (!reply.is_error()) return;
   if (reply.is_farewell()) throw ConnectionLost(std::string(reply.text));
@@ -30,9 +42,25 @@ void Connection::log_in(const Access& access) {
   call({"AUTH", access.user, access.password});
 }
 
+// Each connection starts elsewhere, in case a proxy gives it another's replies.
+void Connection::tag_replies() {
+  const auto first = static_cast<std::uint32_t>(Clock::now().time_since_epoch().count());
+  tags_ = {first, first};
+}
+
+void Connection::queue_tag() {
+  if (tags_) output_.append("*2\r\n$4\r\nECHO\r\n").append(Tag(tags_->to_send++).encoded());
+}
+
+void Connection::queue_encoded(std::string_view command) {
+  output_ += command;
+  queue_tag();
+}
+
 void Connection::queue_words(std::span<const std::string_view> command) {
   append_count(output_, command.size());
   for (const std::string_view word : command) append_word(output_, word);
+  queue_tag();
 }
 
 void Connection::send() {
@@ -120,9 +148,20 @@ std::vector<Fields> to_nodes(const Reply& reply) {
 }
 
 const Reply* Connection::take_parsed() {
-  const std::size_t size = parse_reply({input_.data() + parsed_, filled_ - parsed_}, reply_);
+  const std::string_view unparsed(input_.data() + parsed_, filled_ - parsed_);
+  const std::size_t size = parse_reply(unparsed, reply_);
+  if (size == 0) return nullptr;
+  if (tags_) {
+    const Tag tag(tags_->to_take);
+    const std::string_view next = unparsed.substr(size, tag.encoded().size());
+    if (reply_.is_farewell()) channel_.lost(reply_.text);
+    if (!tag.encoded().starts_with(next)) channel_.lost("it spoke out of turn");
+    if (next.size() < tag.encoded().size()) return nullptr;
+    parsed_ += next.size();
+    ++tags_->to_take;
+  }
   parsed_ += size;
-  return size > 0 ? &reply_ : nullptr;
+  return &reply_;
 }
 
 bool Connection::fill() {

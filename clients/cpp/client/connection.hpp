@@ -71,11 +71,15 @@ class Connection {
   // Duration::max() waits for ever.
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
+  // From now on, an ECHO of a new tag follows each command, whose reply counts only if that tag comes next. So
+  // one that a proxy has added or lost answers no other command. Nothing may be unanswered.
+  void tag_replies();
+
   // Sends nothing yet. A pipeline may be of any length, because waiting for a reply also sends.
   void queue(Words command) { queue_words(command); }
   void queue_words(std::span<const std::string_view> command);
-  // The same, for commands made with the append_ functions.
-  void queue_encoded(std::string_view commands) { output_ += commands; }
+  // The same, for one command made with the append_ functions.
+  void queue_encoded(std::string_view command);
   std::size_t queued_bytes() const { return output_.size() - sent_; }
 
   // Sends what the socket takes of the queue, without waiting.
@@ -90,7 +94,7 @@ class Connection {
   // The same. Before each wait it tells `on_silence` for how long no byte has moved, and learns how soon to
   // tell it again.
   const Reply& receive(const std::function<Duration(Duration)>& on_silence);
-  // Call it before asking, when nothing is unanswered. Whatever has come would be taken for the next reply.
+  // Call it before asking, when nothing is unanswered. It throws if the node has closed or spoken since.
   void require_quiet();
   // Until the socket has bytes or takes what is queued, the descriptor `bell` is readable, or `most` passes.
   void wait(int bell, Duration most) const;
@@ -113,6 +117,11 @@ class Connection {
   Channel release() && { return std::move(channel_); }
 
  private:
+  struct Tags {
+    std::uint32_t to_send, to_take;
+  };
+
+  void queue_tag();
   const Reply* take_parsed();
   bool fill();
   bool has_output() const { return queued_bytes() > 0 || channel_.holds_output(); }
@@ -124,6 +133,7 @@ class Connection {
   std::vector<char> input_;
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
+  std::optional<Tags> tags_;
   Reply reply_;
   Identity identity_;
   Duration round_trip_ = Duration::max();

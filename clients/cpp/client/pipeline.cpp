@@ -171,6 +171,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
         const Turns::Unlocked unlocked(lock);
         primary_.emplace(cluster_.connect_to_primary(limit));
         primary_->set_timeout(Duration::max());  // on_silence() has the limit.
+        primary_->tag_replies();
       }
       ask_primary(lock, {"CLIENT", "GUARDSEQ"});
       check_move(lock);
@@ -212,10 +213,15 @@ std::size_t Pipeline::queue_unsent() {
   cluster_.bind(*primary_);  // A read or a feed may have moved the client to the other site.
   const std::size_t in_flight = window_.in_flight();
   if (in_flight == 0) primary_->require_quiet();
-  const std::string_view unsent = window_.take_unsent();
+  const std::size_t queued = primary_->queued_bytes();
+  std::string_view unsent = window_.take_unsent();
   if (!unsent.empty()) checkup_.queue_if_due(*primary_, in_flight, Clock::now());
-  primary_->queue_encoded(unsent);
-  return unsent.size();
+  for (std::size_t at = in_flight; !unsent.empty(); ++at) {
+    const std::size_t size = window_.command_bytes(at);
+    primary_->queue_encoded(unsent.substr(0, size));
+    unsent.remove_prefix(size);
+  }
+  return primary_->queued_bytes() - queued;
 }
 
 // It waits only if it had nothing new to send, so that the threads in flush() are woken first.

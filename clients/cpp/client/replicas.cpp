@@ -15,9 +15,10 @@ constexpr int kSilencesShunnedAfterLoss = 10;
 // A node gains a pattern, or room for it, only by a restart.
 constexpr Duration kShunAfterNoIndex = 10s;
 
-void begin(std::string& command, std::string_view verb, std::size_t arguments) {
-  append_count(command, 1 + arguments);
-  append_word(command, verb);
+void begin(Replicas::Scratch& scratch, std::string_view verb, std::size_t arguments) {
+  scratch.starts.push_back(scratch.command.size());
+  append_count(scratch.command, 1 + arguments);
+  append_word(scratch.command, verb);
 }
 
 void append_sequence(std::string& command, SequenceNumber number) {
@@ -28,7 +29,7 @@ void append_sequence(std::string& command, SequenceNumber number) {
 // They read no bytes of `key`. A node of 0.5.1 needs one.
 void append_checks(Replicas::Scratch& scratch, std::optional<std::string_view> key) {
   for (const SequenceNumber number : std::span(scratch.numbers).subspan(1)) {
-    begin(scratch.command, "READRANGEAFTER", key ? 4 : 1);
+    begin(scratch, "READRANGEAFTER", key ? 4 : 1);
     append_sequence(scratch.command, number);
     if (!key) continue;
     append_word(scratch.command, *key);
@@ -100,6 +101,7 @@ Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cl
 
 void Replicas::expect(Scratch& scratch, Least least, std::optional<std::size_t> keys) const {
   scratch.command.clear();
+  scratch.starts.clear();
   scratch.keys = keys;
   scratch.pattern.clear();
   const Roster& roster = cluster_.roster();
@@ -116,7 +118,7 @@ void Replicas::expect(Scratch& scratch, Least least, std::optional<std::size_t> 
 Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
   if (keys.empty()) return read_ranges_after(scratch, least, {});
   expect(scratch, least, keys.size());
-  begin(scratch.command, "READAFTER", 1 + keys.size());
+  begin(scratch, "READAFTER", 1 + keys.size());
   append_sequence(scratch.command, scratch.numbers.front());
   for (const std::string_view key : keys) append_word(scratch.command, key);
   append_checks(scratch, keys.front());
@@ -125,7 +127,7 @@ Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
 
 Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges) {
   expect(scratch, least, ranges.size());
-  begin(scratch.command, "READRANGEAFTER", 1 + 3 * ranges.size());
+  begin(scratch, "READRANGEAFTER", 1 + 3 * ranges.size());
   append_sequence(scratch.command, scratch.numbers.front());
   for (const Range& range : ranges) {
     append_word(scratch.command, range.key);
@@ -140,7 +142,7 @@ Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Range
 Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, ListCursor cursor) {
   expect(scratch, least, std::nullopt);
   for (const SequenceNumber number : scratch.numbers) {
-    begin(scratch.command, "LIST", 3);
+    begin(scratch, "LIST", 3);
     append_word(scratch.command, prefix);
     append_word(scratch.command, to_word(cursor));
     append_sequence(scratch.command, number);
@@ -158,7 +160,7 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
   scratch.pattern = pattern;
   const auto from = groups::PageEnd::of(cursor);
   const bool has_page = from.key != cursor;
-  begin(scratch.command, "FIND", (has_page ? 7 : 5) + parts.size());
+  begin(scratch, "FIND", (has_page ? 7 : 5) + parts.size());
   if (has_page) {
     append_word(scratch.command, "PAGE");
     append_sequence(scratch.command, from.sequence);
@@ -356,6 +358,7 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
     }
   }
   connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
+  connection->tag_replies();
   if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
   return exchange(attempt, timeout, scratch, reason);
 }
@@ -363,11 +366,13 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
 // A refusal's reason may lie in `reason`.
 Reading Replicas::exchange(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason) {
   Connection& connection = *attempt.connection;
-  connection.require_quiet();
   connection.set_timeout(timeout + options_.patience.value_or(0us));
   Checkup checkup;
   checkup.queue_if_due(connection, 0, attempt.began);
-  connection.queue_encoded(scratch.command);
+  for (std::size_t at = 0; at < scratch.starts.size(); ++at) {
+    const std::size_t end = at + 1 < scratch.starts.size() ? scratch.starts[at + 1] : scratch.command.size();
+    connection.queue_encoded(std::string_view(scratch.command).substr(0, end).substr(scratch.starts[at]));
+  }
   checkup.await(cluster_, connection);
   cluster_.find_voters(connection, attempt.began, options_.read_timeout);
   Reading reading = to_reading(connection.receive(), scratch, reason);

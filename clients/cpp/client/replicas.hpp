@@ -18,6 +18,7 @@ class Replicas {
   // One thread's memory for reads. Its last Reading points into it.
   struct Scratch {
     std::string command;                  // The read, and then its checks.
+    std::vector<std::size_t> starts;      // Of each of those.
     std::vector<SequenceNumber> numbers;  // Falling. The read asks for the first, and a check for each other.
     SequenceNumber refused;               // Which of them, if the read is refused.
     std::optional<std::size_t> keys;      // Nothing in a listing or a find.

@@ -48,17 +48,49 @@ class ScriptedNode {
  private:
   void serve(int socket) {
     std::string input;
+    std::deque<std::string> tags;
+    std::string replies;  // They wait for their tags.
+    bool is_tagged = false;
     std::array<char, 4096> piece{};
     for (ssize_t got = 0; (got = recv(socket, piece.data(), piece.size(), 0)) > 0;) {
       input.append(piece.data(), got);
       Reply command;
       while (const std::size_t size = parse_reply(input, command)) {
-        const std::string reply = answer(command);
-        if (reply == kHangUp) return;
-        if (reply != kSilence) send(socket, (reply + "\r\n").data(), reply.size() + 2, MSG_NOSIGNAL);
+        const bool is_tag = command.items[0] == "ECHO";
+        is_tagged |= is_tag;
+        if (is_tag) {
+          tags.push_back(fmt::format("$8\r\n{}\r\n", *command.items[1]));
+        } else if (const std::string reply = answer(command); reply == kHangUp) {
+          return;
+        } else if (reply != kSilence) {
+          replies += reply + "\r\n";
+        }
         input.erase(0, size);
+        const bool awaits_tag = is_tagged ? !is_tag : input.starts_with("*2\r\n$4\r\nECHO");
+        if (replies.empty() || awaits_tag) continue;
+        const std::string output = tag(std::exchange(replies, {}), tags);
+        send(socket, output.data(), output.size(), MSG_NOSIGNAL);
       }
     }
+  }
+
+  // An answer may hold several replies, or be malformed.
+  static std::string tag(std::string_view replies, std::deque<std::string>& tags) {
+    std::string output;
+    for (; !replies.empty() && !tags.empty(); tags.pop_front()) {
+      const std::size_t size = size_of_first(replies);
+      output.append(replies.substr(0, size)).append(tags.front());
+      replies.remove_prefix(size);
+    }
+    return output.append(replies);
+  }
+
+  static std::size_t size_of_first(std::string_view replies) try {
+    Reply reply;
+    const std::size_t size = parse_reply(replies, reply);
+    return size > 0 ? size : replies.size();
+  } catch (const Error&) {
+    return replies.size();
   }
 
   std::string answer(const Reply& command) {

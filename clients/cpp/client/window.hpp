@@ -68,6 +68,8 @@ class Window {
   // The commands that the connection has not been given. They are in flight from now on. Valid until the next
   // settle() or abandon().
   std::string_view take_unsent();
+  // Of an unanswered write, counting from the oldest.
+  std::size_t command_bytes(std::size_t at) const { return unanswered_[at].size; }
   // The connection is lost, so all that was in flight is unsent.
   void abandon();
 

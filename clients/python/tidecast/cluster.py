@@ -51,6 +51,7 @@ class Cluster:
         connection = self._open(server, timeout)
         self._take_info(connection, connection.require("INFO"))
         self._take_nodes(connection, connection.require("NODES"))
+        connection.tag_replies()
         return connection
 
     def vouch_for(self, connection: Connection) -> None:
@@ -67,14 +68,14 @@ class Cluster:
         return connection
 
     @staticmethod
-    def checkup(connection: Connection) -> bytes:
+    def checkup(connection: Connection) -> list[bytes]:
         """Now and then, commands that keep the client learning from a connection that stays open while the
         voters change. Send them before another command, and call take_checkup() before taking its reply."""
         is_primary = connection.info["role"] == "primary"
         every = _CHECKUP_EVERY if is_primary or connection.info["primary"] else _CHECKUP_WITHOUT_PRIMARY
         if time.monotonic() < connection.heard + every:
-            return b""
-        return is_primary * encode_command("NODES") + encode_command("INFO")
+            return []
+        return is_primary * [encode_command("NODES")] + [encode_command("INFO")]
 
     def take_checkup(self, connection: Connection, *watch: Watch) -> None:
         for take in [self._take_nodes] * (connection.info["role"] == "primary") + [self._take_info]:

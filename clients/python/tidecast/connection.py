@@ -1,10 +1,12 @@
 """One RESP2 connection to one node."""
 from __future__ import annotations
 
+import collections
 import functools
 import itertools
 import math
 import re
+import secrets
 import selectors
 import socket
 import ssl
@@ -21,7 +23,9 @@ _MOST_LINE_BYTES, _MOST_VALUE_BYTES, _MOST_ITEMS = 64 << 10, 80 << 20, 64 << 10 
 _MANY_STRINGS, _SPLIT_BYTES = 4, 16 << 10
 _header_of = functools.lru_cache(1024)(b"$%d".__mod__)
 _MOST_NUMBER = 2**53 - 1
-_NUMBERS = re.compile(rb"(?::[0-9]{1,20}\r\n){0,512}")
+_ECHO, _TAG = b"*2\r\n$4\r\nECHO\r\n", b"$8\r\n%08x\r\n"
+_NUMBER = re.compile(rb":([0-9]{1,20})\r\n(\$8\r\n.{8}\r\n)")  # With its tag.
+_NUMBERS = re.compile(b"(?:%b){0,512}" % _NUMBER.pattern)
 _LONGEST_WAIT = 3600  # The kernel takes no endless one.
 _FAREWELLS = ("max number of clients reached", "this node is stopping")
 # OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
@@ -90,6 +94,8 @@ class Connection:
         self.info: dict[str, str] = {}  # As its node last gave it, at the time `heard`.
         self.cluster_id, self.site, self.heard = "", Site(), 0.0
         self._input, self._output = bytearray(), bytearray()
+        self._next_tag: int | None = None
+        self._tags: collections.deque[bytes] = collections.deque()  # Of the unanswered commands.
         began = time.monotonic()
         try:
             self._socket = socket.create_connection(address, min(timeout, _LONGEST_WAIT))
@@ -108,9 +114,19 @@ class Connection:
         while isinstance(self._socket, ssl.SSLSocket) and self._try(self._socket.do_handshake) is _BLOCKED:
             self._wait(_unwatched)
 
-    def send(self, commands: bytes) -> None:
+    def tag_replies(self) -> None:
+        """From now on, an ECHO of a new tag follows each command, whose reply counts only if that tag comes
+        next. So one that a proxy has added or lost answers no other command. Nothing may be unanswered."""
+        self._next_tag = secrets.randbits(32)  # In case a proxy gives it another connection's replies.
+
+    def send(self, *commands: bytes) -> None:
         """Sends what the socket takes. The rest goes out during later calls."""
-        self._output += commands
+        for command in commands:
+            if self._next_tag is not None:
+                self._next_tag += 1
+                self._tags.append(tag := _TAG % (self._next_tag % 2**32))
+                command += _ECHO + tag
+            self._output += command
         while self._output:
             if (sent := self._try(self._socket.send, self._output[:_PIECE_BYTES])) is _BLOCKED:
                 return
@@ -129,6 +145,57 @@ class Connection:
 
     def receive(self, watch: Watch = _unwatched) -> Any:
         """An error is returned, as an ErrorReply."""
+        reply = self._take_reply(watch)
+        if self._tags:
+            tag = self._tags.popleft()
+            while not self._input.startswith(tag):
+                if not tag.startswith(self._input):
+                    raise self._out_of_turn()
+                self._fill(watch)
+            del self._input[:len(tag)]
+        return reply
+
+    def take_numbers(self, most: int) -> list[int]:
+        """Up to `most` of the next replies, for as long as they are sound numbers and have been received."""
+        found = _NUMBERS.match(self._input)
+        numbers, size = [], 0
+        for digits, tag in _NUMBER.findall(found[0])[:most] if found else []:
+            if tag != self._tags[0] or (number := int(digits)) > _MOST_NUMBER:
+                break
+            numbers.append(number)
+            size += len(self._tags.popleft()) + len(digits) + 3
+        del self._input[:size]
+        return numbers
+
+    def number(self, digits: bytes | str, most: int = _MOST_NUMBER) -> int:
+        """Of a reply."""
+        if not (digits.isascii() and digits.isdigit()) or len(digits) > 20 or (number := int(digits)) > most:
+            raise self.malformed()
+        return number
+
+    def require_quiet(self) -> None:
+        """Call it before asking, when nothing is unanswered. It raises if the node has closed or spoken."""
+        if self.has_input():
+            raise self._out_of_turn()
+
+    def require(self, *words: bytes | str | int) -> Any:
+        self.send(encode_command(*words))
+        reply = self.receive()
+        if isinstance(reply, ErrorReply):
+            raise Error(f"{self.server}: {reply}")
+        return reply
+
+    def close(self) -> None:
+        self._socket.close()
+        self._selector.close()
+
+    def malformed(self) -> Error:
+        return Error(f"{self.server}: the reply is not that of a Tidecast node")
+
+    def _out_of_turn(self) -> ConnectionLost:
+        return ConnectionLost(f"{self.server}: it spoke out of turn")
+
+    def _take_reply(self, watch: Watch) -> Any:
         line = self._take_line(watch)
         kind, text = line[:1], line[1:]
         if kind == b"-":
@@ -149,39 +216,6 @@ class Connection:
                 if size > _MOST_VALUE_BYTES:
                     raise self.malformed()
         return items
-
-    def take_numbers(self, most: int) -> list[int]:
-        """Up to `most` of the next replies, for as long as they are sound numbers and have been received."""
-        found = _NUMBERS.match(self._input)
-        lines = found[0].split(b":")[1:most + 1] if found else []
-        numbers = [*itertools.takewhile(_MOST_NUMBER.__ge__, map(int, lines))]
-        del self._input[:sum(map(len, lines[:len(numbers)])) + len(numbers)]
-        return numbers
-
-    def number(self, digits: bytes | str, most: int = _MOST_NUMBER) -> int:
-        """Of a reply."""
-        if not (digits.isascii() and digits.isdigit()) or len(digits) > 20 or (number := int(digits)) > most:
-            raise self.malformed()
-        return number
-
-    def require_quiet(self) -> None:
-        """Call it before asking, when nothing is unanswered. What has come would pass for the next reply."""
-        if self.has_input():
-            raise ConnectionLost(f"{self.server}: it spoke out of turn")
-
-    def require(self, *words: bytes | str | int) -> Any:
-        self.send(encode_command(*words))
-        reply = self.receive()
-        if isinstance(reply, ErrorReply):
-            raise Error(f"{self.server}: {reply}")
-        return reply
-
-    def close(self) -> None:
-        self._socket.close()
-        self._selector.close()
-
-    def malformed(self) -> Error:
-        return Error(f"{self.server}: the reply is not that of a Tidecast node")
 
     def _take_line(self, watch: Watch) -> bytes:
         while (end := self._input.find(b"\r\n")) < 0:
@@ -230,7 +264,7 @@ class Connection:
 
     def _move(self) -> bool:
         """Sends and receives without waiting. Returns whether anything arrived."""
-        self.send(b"")
+        self.send()
         if (arrived := self._try(self._socket.recv, _PIECE_BYTES)) is _BLOCKED:
             return False
         if not arrived:

@@ -312,8 +312,8 @@ class Pipeline:
         commands = [entry.command if entry.answer is None else b"" for entry in unsent]
         if any(commands[:1]) and self._checkup_before is None and (checkup := self._cluster.checkup(primary)):
             self._checkup_before = first
-            commands.insert(0, checkup)
-        primary.send(b"".join(commands))
+            commands[:0] = checkup
+        primary.send(*filter(None, commands))
 
     def _flush(self, primary: Connection) -> bool:
         self._send(primary)

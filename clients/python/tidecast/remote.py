@@ -38,7 +38,7 @@ class RemoteWaits:
             primary.timeout = self._cluster.silence
             most = min(max(deadline - time.monotonic(), 0), self._cluster.silence / 2, _LONGEST_SLICE)
             checkup = self._cluster.checkup(primary)
-            primary.send(checkup + encode_command("WAITREMOTE", text_of(sequence), math.ceil(1000 * most)))
+            primary.send(*checkup, encode_command("WAITREMOTE", text_of(sequence), math.ceil(1000 * most)))
             if checkup:
                 self._cluster.take_checkup(primary)
             reply = primary.receive()

@@ -205,10 +205,9 @@ class Replicas:
         return self._exchange(self._connect(server, timeout), commands, timeout)
 
     def _exchange(self, connection: Connection, commands: list[bytes], timeout: float) -> list[Any]:
-        connection.require_quiet()
         connection.timeout = timeout + (self._patience or 0)
         checkup = self._cluster.checkup(connection)
-        connection.send(checkup + b"".join(commands))
+        connection.send(*checkup, *commands)
         if checkup:
             self._cluster.take_checkup(connection)
         self._cluster.find_voters(connection, self._timeout)

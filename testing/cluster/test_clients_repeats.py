@@ -1,0 +1,57 @@
+"""A faulty proxy repeats a reply or a request, and no library takes another's answer."""
+import sys
+from pathlib import Path
+
+import pytest
+
+from relay import Relay, last_tag
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from tidecast import Client, Status, Write  # noqa: E402
+
+ECHO = b"*2\r\n$4\r\nECHO\r\n"
+
+
+def bare(data):
+    return data.removesuffix(last_tag(data)).removesuffix(ECHO)
+
+
+FAULTS = {
+    "reply twice": ("on_reply", lambda first, data: data + bare(data)),
+    "reply again later": ("on_reply", lambda first, data: bare(first) + data),
+    "reply and tag again later": ("on_reply", lambda first, data: first + data),
+    "request again later": ("on_request", lambda first, data: bare(first) + data),
+}
+
+
+def strike(relay, fault, marks):
+    """At the second message that has one of `marks`. Returns those that it has seen."""
+    hook, change = FAULTS[fault]
+    seen = []
+
+    def watch(link, data):
+        if not any(mark in data for mark in marks):
+            return data
+        seen.append(data)
+        return change(*seen) if len(seen) == 2 else data
+
+    setattr(relay, hook, watch)
+    return seen
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_each_call_gets_its_own_answer(start_lab, fault):
+    with Relay() as relay:
+        lab = start_lab(4, "--set", f"0:clients.advertise={relay.address}", memory="4MiB")
+        relay.port = lab.node(0)["port"]
+        lab.client().call("WRITE", "PUT", "key-a", "is-a", "PUT", "key-b", "is-b", "PUT", "key-c", "is-c")
+        with Client([relay.address], name="desk", patience=10, silence=30, timeout=30, read_timeout=30) as client:
+            seen = strike(relay, fault, [b"key-", b"\nis-"])
+            assert [client.read(f"key-{key}").values[0] for key in "abc"] == [b"is-a", b"is-b", b"is-c"]
+            assert len(seen) >= 2
+
+            seen = strike(relay, fault, [b"ONCE\r\n$4\r\ndesk\r\n$1", b"-GUARD"])
+            writes = [Write().absent("key-a"), Write().equals("key-a", 0, b"x"), Write().put("k", "v")]
+            outcomes = [client.write_all([write])[0] for write in writes]
+            assert [each.reason for each in outcomes] == ["exists", "differs", ""]
+            assert outcomes[2].status is Status.APPLIED and len(seen) >= 2
