@@ -174,6 +174,7 @@ Wait Session::changes(Words words) {
 }
 
 Wait Session::discards(Words /*words*/) {
+  if (!is_confirmed()) return refuse_read(unconfirmed(), 0);
   table::Viewer viewer(context_.table);
   const Reading reading = viewer.read_spans(Clock::now());
   if (!reading) return refuse_read(reading, 0);

@@ -83,5 +83,17 @@ TEST_F(ReadOnPrimary, LeavesNoCopyForTheNextReadOnceRefused) {
   reader.expect("READ hot\r\n", "*2\r\n:2\r\n$1\r\n2\r\n");
 }
 
+using ConfirmedReads = ServerTest;
+
+TEST_F(ConfirmedReads, NoCommandShowsTheTableBeforeItsRoundTrip) {
+  config.timers.confirm_reads = true;
+  node->change([](table::Table& table) { table.publisher().confirm_before(Clock::now()); });
+  const TestClient client = connect();
+  const auto commands = {"READ k\n", "READINT k 0\n", "LIST k 0\n", "DISCARDS\n", "ONCENAMES\n"};
+  for (const char* command : commands) ASSERT_EQ(client.ask(command).substr(0, 18), "-STALE unconfirmed") << command;
+  node->change([](table::Table& table) { table.publisher().confirm_before(Instant::max()); });
+  for (const char* command : commands) EXPECT_TRUE(connect().ask(command).starts_with('*')) << command;
+}
+
 }  // namespace
 }  // namespace tidecast::resp
