@@ -97,4 +97,5 @@ def test_a_key_that_looks_like_a_cursor_is_a_key(start_lab):
             assert len(pairs) == 3000 and pairs[::2] == keys
             for source in (reader, client):
                 page = source.find(POSITIONS, group, after=book.number)
-                assert [*page.members, *source.find(POSITIONS, group, cursor=page.cursor).members] == keys
+                for cursor in (page.cursor, keys[999]):
+                    assert [*page.members, *source.find(POSITIONS, group, cursor=cursor).members] == keys

@@ -2,7 +2,6 @@ package tidecast;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -10,6 +9,8 @@ import java.util.Arrays;
  * for the next page, on any node, and is null after the last.
  */
 public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
+  private static final int MOST_KEY_BYTES = 1024;
+
   public boolean isServed() {
     return reading.isServed();
   }
@@ -29,8 +30,7 @@ public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
   }
 
   private static byte[] cursorAt(byte[] key, SequenceNumber page) {
-    byte[] mark = "\0page-at".getBytes(StandardCharsets.US_ASCII);
-    return ByteBuffer.allocate(key.length + mark.length + 2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN)
-        .put(key).put(mark).putLong(page.value()).putLong(page.book()).array();
+    return ByteBuffer.allocate(MOST_KEY_BYTES + 3 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN)
+        .put(key).position(MOST_KEY_BYTES).putLong(key.length).putLong(page.value()).putLong(page.book()).array();
   }
 }

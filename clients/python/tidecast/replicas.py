@@ -17,7 +17,7 @@ from .sequences import SequenceNumber, of_book
 _SHUN_AFTER_REFUSAL = 0.1
 _SILENCES_SHUNNED_AFTER_LOSS = 10
 _SHUN_AFTER_NO_INDEX = 10  # A node gains a pattern, or room for it, only by a restart.
-_PAGE_MARK, _PAGE_END = b"\0page-at", struct.Struct("<8sQQ")  # With the page's number and book.
+_PAGE_END = struct.Struct("<1024sQQQ")  # Longer than any key: a key, its size, the page's number and its book.
 
 
 class Reading(NamedTuple):
@@ -32,17 +32,16 @@ class GroupPage(NamedTuple):
 
     @classmethod
     def of_pairs(cls, sequence: SequenceNumber, has_more: int, pairs: Sequence[Any]) -> GroupPage:
-        cursor = pairs[-2] + _PAGE_END.pack(_PAGE_MARK, sequence, sequence.book) if has_more else b""
+        cursor = _PAGE_END.pack(pairs[-2], len(pairs[-2]), sequence, sequence.book) if has_more else b""
         return cls(sequence, dict(zip(pairs[::2], pairs[1::2])), cursor)
 
 
 def page_options(cursor: bytes) -> list[bytes | str]:
     """FIND's options for the page that follows a GroupPage's cursor, or a bare key."""
-    key, end = cursor[:-_PAGE_END.size], cursor[-_PAGE_END.size:]
-    if not key or not end.startswith(_PAGE_MARK):
+    if len(cursor) != _PAGE_END.size:
         return [b"FROM", cursor]
-    _, number, book = _PAGE_END.unpack(end)
-    return [b"FROM", key, b"PAGE", of_book(book)(number).text]
+    key, size, number, book = _PAGE_END.unpack(cursor)
+    return [b"FROM", key[:size], b"PAGE", of_book(book)(number).text]
 
 
 class DiscardedNumber(Exception):

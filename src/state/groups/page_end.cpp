@@ -6,20 +6,25 @@
 namespace tidecast::groups {
 namespace {
 
-// Between the key and the number with its book, which are little-endian.
-constexpr std::string_view kMark{"\0page-at", 8};
-constexpr std::size_t kSuffixBytes = kMark.size() + sizeof(SequenceNumber);
+// It follows the key, which is padded with zeros to the longest, so that no key passes for a cursor.
+struct Suffix {
+  std::uint64_t key_size;
+  SequenceNumber sequence;
+};
 
 }  // namespace
 
 PageEnd PageEnd::of(std::string_view cursor) {
-  const std::size_t end = cursor.size() - kSuffixBytes;
-  if (cursor.size() <= kSuffixBytes || !cursor.substr(end).starts_with(kMark)) return {cursor};
-  return {cursor.substr(0, end), load<SequenceNumber>(&to_bytes(cursor)[end + kMark.size()])};
+  if (cursor.size() != kMaxKeyBytes + sizeof(Suffix)) return {cursor};
+  const auto suffix = load<Suffix>(&to_bytes(cursor)[kMaxKeyBytes]);
+  return {cursor.substr(0, suffix.key_size), suffix.sequence};
 }
 
 std::string PageEnd::to_cursor() const {
-  return key.empty() ? "" : std::string(key).append(kMark).append(to_text(bytes_of(sequence)));
+  if (key.empty()) return "";
+  std::string cursor(key);
+  cursor.resize(kMaxKeyBytes);
+  return cursor.append(to_text(bytes_of(Suffix{key.size(), sequence})));
 }
 
 std::optional<Reading> PageEnd::refusal(const Reading& next, const table::Header& header) const {
