@@ -28,12 +28,15 @@ each prevent it.
 
 ## Test
 
-`test_ioredis_with_its_defaults_applies_no_write_twice` cuts the real client's connections. For what remains, `test_a_stock_client_that_resends_does_not_undo_a_later_write` is expected to fail.
+`test_ioredis_with_its_defaults_applies_no_write_twice` cuts the real client's connections. `newer_redis_py.py` passed with redis-py 5.3.0 and 7.4.0, over RESP2 and RESP3, with pools, pipelines, reconnections and `asyncio`. For what remains, `test_a_stock_client_that_resends_does_not_undo_a_later_write` is expected to fail.
 
 ## Cost
 
-A program that sends plain writes through such a library must number them, or change two options. The entries for redis-py 5, valkey-py, go-redis and StackExchange.Redis were not checked against the running libraries.
+A program that sends plain writes through such a library must number them, or change two options. The entries for valkey-py, go-redis and StackExchange.Redis were not checked against the running libraries, of which no package was at hand.
 
 ## Tries and wrong guesses
 
 Refusing every write without `ONCE` would close it, but would break `redis-cli` and every documented plain write.
+
+**No rule that looks at the requests is left to try.** A right program and a resending one send the same bytes, so a node takes both or neither. Taking neither means refusing each plain write until its connection says `+noresend`.
+That is the rule above under another name: Debian's `redis-cli` has no option that names a connection, and every program that follows the manual of 0.7.0 would stop.

@@ -1,6 +1,6 @@
 # K1001: a claim names no book
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -13,21 +13,21 @@ The libraries are not affected, since a client stays with one book.
 
 ## Cause
 
-A claim is a sequence number, and is the one that still travels [without its book](../a-number-and-its-book.md).
+A claim is a sequence number, and was the last one that travelled [without its book](../a-number-and-its-book.md).
 
 ## Fix
 
-None has been tried. `to_claim` should take `book:number`, and refuse a bare claim from 2^49 on, as `BookCheck` does for `UNCHANGED`. Both claimants must then send the book.
-Since [K1090](K1090-inherited-guard-fails-in-a-fail-over.md), `BookCheck` calls an inherited number foreign only if the table cannot be read at all. For a claim, that would tell a resent write that it was never applied.
+`ONCE`, `CLAIM` and `RELEASE` take a claim as `book:number`, and refuse a bare one from 2^49 on. A claim of another book becomes the highest number, which is nobody's, so it gets `FENCED` with `unknown`. One that a restore or a recovery kept still holds.
+The libraries add the book from 2^49 on. A bare copy of a write that an earlier release decided [still gets its outcome](K1130-bare-resend-after-an-upgrade.md).
 
 ## Test
 
-A step of `test_two_restores_that_share_their_numbers` is expected to fail.
+A step of `test_two_restores_that_share_their_numbers` was marked. It now covers all three commands, a resend and an inherited claim.
 
 ## Cost
 
-None.
+On a cluster that was ever restored or recovered, a stock client must add the book, and a library of 0.7.0 cannot write. A claim that names an ancestor costs each write a look at the table. If that table cannot be read at all, the write is fenced with `unknown`.
 
 ## Tries and wrong guesses
 
-None.
+It was feared that an unreadable table would tell a resent write that it was never applied. `FENCED` says `unapplied` only to the holder just before, and the highest number never is that.

@@ -18,14 +18,18 @@ The node cut a cursor's ending off any `FROM`.
 
 `FROM` is always a key. The libraries take their own cursors apart, and send `FROM` and `PAGE`.
 
+A library's cursor is now longer than any key, so a bare key that is passed in its place is a key too.
+
 ## Test
 
-`test_a_key_that_looks_like_a_cursor_is_a_key` fails without the fix. It covers RESP, local readers and Python's client, with small and large pages.
+`test_a_key_that_looks_like_a_cursor_is_a_key` fails without the fix. It covers RESP, local readers and Python's client, with small and large pages, and with a bare key as the cursor.
 
 ## Cost
 
-The libraries need a node that knows `PAGE` for any page after the first. A library must be given the page's own cursor, as the manual says: it would still misread a bare key with that ending.
+The libraries need a node that knows `PAGE` for any page after the first. A cursor takes 1,048 bytes.
 
 ## Tries and wrong guesses
 
 Taking `FROM` whole only beside `PAGE` would be less change, but would leave the wrong answer for loops that follow the manual of 0.7.0.
+
+A checksum in the cursor would not do, since a program may store a cursor as a key.

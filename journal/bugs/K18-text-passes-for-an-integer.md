@@ -30,7 +30,15 @@ Bytes pass exactly if the last is 0x00 and the one before is under 0x20, or the 
 **No rule can refuse the rest in a stored book.** Each of those is, byte for byte, an integer within the range: `1000` with four zeros is 808,464,433, and big-endian 4096 is 2^52. Every release has stored and logged `PUTINT` as the `PUT` of its bytes.
 So two books, one with the right limit and one with the wrong, can be identical in table, log and backup, and a guard must accept the first.
 
-For new values there is a fix left to try: a type for each field, with guards that fail on any field that a client packed itself. It would end records that clients pack, which is how the manual has them store several numbers under a key.
+**Nor can types for new values.** Take two programs. One packs the limit 808,464,433 into a record, as the manual has it, and the other pads `1000` with zeros. Both send the same `PUT`, and later the same guard.
+
+| Who gives a field its type | What happens |
+|---|---|
+| The client declares an int64 at that offset | Both programs declare it, since both mean the field for a guard. Their requests are still equal. |
+| Only `PUTINT`, `DEFAULTINT`, `PATCHINT` and `ADD`, which get decimal digits | Both programs are refused. A field that they typed was never at risk, so the rule adds nothing but that refusal. |
+| The same, but bytes from before the upgrade, an import or an export count as typed | They must, or no stored limit would hold. The wrong ones among them pass as before. |
+
+So a node can tell the two apart only if it is given the number in a second form, and a program that does so with `PUTINT` is safe today. What is left is to forbid packed records, which stops every right program that has them and mends no stored value. It was not built.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # K180: The libraries took some replies that no node gives for answers
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,20 +20,26 @@ Replies were checked for their length and their first number, but not for the ty
 
 ## Fix
 
-Each reply must have exactly its command's shape, and an array at most 80 MiB. A connection that has any input while nothing is unanswered is replaced. A claim is given up, as `Unavailable`, after 1,000 refusals.
+Each reply must have exactly its command's shape, and an array at most 80 MiB. A claim is given up, as `Unavailable`, after 1,000 refusals.
 
-Replies carry no id, so one that comes out of turn just after a request was sent, and has the right shape, is still that request's answer. So is any well-formed lie.
+An `ECHO` of a new tag now follows each command for a read, a write, a wait or a feed, and a reply counts only if that tag comes next. Otherwise the connection counts as lost, and the request is sent again. C and Java use the C++ library, and so do Python's feeds and mirrors.
+A proxy that alters or swaps replies and leaves the tags in place is lying, which only TLS can show.
 
 ## Test
 
 `test_clients_odd_replies.py`, and for C++ `ServesNoReplyOfAnotherShape`, `AReplyOutOfTurnAnswersNoLater…`, `AnOutcomeThatNoNodeGives…` and `AClaimThatIsRefusedWithoutEnd…`. Without the fix they fail, and those of the claim hang.
 
-`test_nor_does_one_that_comes_just_after_the_next_request` shows what is still open, and is expected to fail.
+`test_clients_repeats.py` has a proxy repeat replies and requests in front of a real node, and replaces the marked test. `NorDoesOneThatComesAfterTheNext…` do that for C++.
 
 ## Cost
 
-One more `recv` for each read over the network, and for each write that finds no other in flight.
+Each command is 28 bytes longer and each reply 14, and the node runs one more command for it. A read saves the `recv` that looked for stray input. COSTS
 
 ## Tries and wrong guesses
 
-None.
+| Design | Why not |
+|---|---|
+| The node numbers its replies | It is cheaper, but a repeated request gets the next number, and so answers the next one. |
+| The `ECHO` goes before its command | It was written first. A write's tag then arrives long before its outcome, and a late copy can land between them. |
+| One `ECHO` for each batch | No outcome of a batch could be used until all of it was answered. |
+| A tag as each command's first word | A request that is too large to parse would get no tag, and every waiting write would have to keep its own. |

@@ -23,7 +23,7 @@ What remains is a client that names nothing, or a redis-py that was told to repl
 
 ## Test
 
-`test_stock_node_clients_with_their_defaults` and `test_valkey_glide_finds_the_primary` run the real clients. `test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them` covers each command. For what remains, `test_a_client_that_decodes_values_as_text_gets_no_wrong_integer` is expected to fail.
+`test_stock_node_clients_with_their_defaults` and `test_valkey_glide_finds_the_primary` run the real clients. In `newer_redis_py.py`, redis-py 5.3.0 and 7.4.0 return the bytes, or raise if they are told to decode. `test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them` covers each command. For what remains, `test_a_client_that_decodes_values_as_text_gets_no_wrong_integer` is expected to fail.
 
 ## Cost
 
@@ -32,3 +32,5 @@ A program that already asks such a library for bytes must add `+bytes` to its na
 ## Tries and wrong guesses
 
 The first verdict was that nothing in a request says how the reply will be decoded. The greeting does, and the node had been ignoring it.
+
+No rule that looks at the requests is left to try. The damage happens in the client after the reply, and two programs that differ only in that setting send the same bytes. Refusing both would stop every reader of packed records that follows the manual of 0.7.0.

@@ -33,3 +33,6 @@ Up to 49 KiB of the table. A forget by an earlier release left no mark, so a cla
 By reading, rebuilding the forgets during replay is not enough, since a voter that keeps its table or has a new checkpoint replays nothing.
 
 Claiming a free name in two steps, of which the first may be repeated freely, seemed to need no memory. But to a user it only drops the promise that a replaced client stays out.
+
+The proof does not depend on the commands. A client whose claim is unanswered cannot know whether it was applied. If it was, and a replacement has since come and forgotten the name, the client must stay out. If it was not, and the name was left alone, it should go on.
+The client has seen the same in both cases, so only the cluster can tell them apart, and for any of the names that were forgotten meanwhile. With `b` bits it tells at most `2^b` sets of names apart. More marks, or a search of the retained log, would make the case rarer and not end it.

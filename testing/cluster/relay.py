@@ -8,13 +8,17 @@ from contextlib import suppress
 _TAG = re.compile(rb"\$8\r\n[0-9a-f]{8}\r\n\Z")
 
 
-def last_tag(data):
+def _last_tag(data):
     return found[0] if (found := _TAG.search(data[-14:])) else b""
+
+
+def untagged(data):
+    return data.removesuffix(_last_tag(data)).removesuffix(b"*2\r\n$4\r\nECHO\r\n")
 
 
 def forged(reply, data):
     """In place of the reply to the request in `data`, or of the reply that `data` is."""
-    return reply + last_tag(data)
+    return reply + _last_tag(data)
 
 
 class Link:

@@ -111,7 +111,7 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
 
 
 def test_names_that_have_used_all_the_room_cost_no_client_its_outcomes(start_lab):
-    lab = start_lab(4, memory="1MiB")
+    lab = start_lab(5, memory="1MiB")
     bare, keeper, older = lab.client(), Client([lab.address(0)], name="keeper", timeout=60), connect(lab)
     kept = [outcome.sequence for outcome in keeper.write_all(Write().put("halt", "0") for _ in range(128))]
     assert all(older.write_all(Write() for _ in range(127)))
@@ -126,7 +126,7 @@ def test_names_that_have_used_all_the_room_cost_no_client_its_outcomes(start_lab
         assert bare.pipeline(("PUT", f"{size}:{key}", bytes(size)) for key in range(300))[-1].code == "FULL"
     assert not all(all(hog.write_all(Write() for _ in range(8192))) for hog in hogs)
 
-    halts = [each.write_all([Write().put("halt", "1")])[0].status for each in (keeper, newer)]
+    halts = [outcome.status for each in (keeper, newer) for outcome in each.write_all([Write().put("halt", "1")])]
     assert older.next().status is Status.APPLIED
     assert bare.pipeline(("RECEIPT", "keeper", request) for request in range(1, 129)) == kept
     assert lab.read(4, "halt", after=bare.call("PUT", "halt", "2"))[1] == b"2"

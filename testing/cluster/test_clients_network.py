@@ -13,7 +13,7 @@ import pytest
 import redis
 
 from harness import eventually, open_bug
-from relay import Relay, forged
+from relay import Relay, forged, untagged
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
@@ -132,7 +132,7 @@ def test_a_write_that_was_given_up_is_not_applied_over_a_later_one(relayed, rela
     answers = []
     relay.on_reply = lambda link, data: answers.append(data) if link is slow else data
     slow.node.sendall(b"".join(held))
-    eventually(lambda: b"".join(answers).count(b"\n") == 2)
+    eventually(lambda: b"".join(answers).count(b"\n") == 6)  # Two replies, and their tags.
     assert client.write(Write()) and client.read("state").values == [b"newer"]
 
     def lose_refusal(link, data):
@@ -177,9 +177,9 @@ def test_a_forget_that_found_no_primary_is_finished_before_the_next_write(relaye
 
 def test_a_late_copy_of_a_claim_does_not_undo_a_forget(relayed, relay):
     def hold_claim(link, data):
-        if b"CLAIM\r\n$4\r\ndesk\r\n$1\r\n0\r\n" not in data or data in held:
+        if b"CLAIM\r\n$4\r\ndesk\r\n$1\r\n0\r\n" not in data or untagged(data) in held:
             return data
-        held[data] = link
+        held[untagged(data)] = link
         link.cut()
 
     def deliver_claim(link, _):
@@ -236,7 +236,7 @@ def test_a_claim_that_is_forbidden_when_sent_again_takes_no_name_back(relayed, r
 def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, relay):
     client = connect(relay.address, read_tries=1)
     client.last_request()
-    on_next_number(relay, lambda *_: b"+OK\r\n")
+    on_next_number(relay, lambda _, data: forged(b"+OK\r\n", data))
     with pytest.raises(Error, match="not that of a Tidecast node"):
         client.write(Write().put("k", "v"))
     assert client.next()

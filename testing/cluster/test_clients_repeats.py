@@ -4,23 +4,16 @@ from pathlib import Path
 
 import pytest
 
-from relay import Relay, last_tag
+from relay import Relay, untagged
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Status, Write  # noqa: E402
 
-ECHO = b"*2\r\n$4\r\nECHO\r\n"
-
-
-def bare(data):
-    return data.removesuffix(last_tag(data)).removesuffix(ECHO)
-
-
 FAULTS = {
-    "reply twice": ("on_reply", lambda first, data: data + bare(data)),
-    "reply again later": ("on_reply", lambda first, data: bare(first) + data),
+    "reply twice": ("on_reply", lambda first, data: data + untagged(data)),
+    "reply again later": ("on_reply", lambda first, data: untagged(first) + data),
     "reply and tag again later": ("on_reply", lambda first, data: first + data),
-    "request again later": ("on_request", lambda first, data: bare(first) + data),
+    "request again later": ("on_request", lambda first, data: untagged(first) + data),
 }
 
 
@@ -52,6 +45,6 @@ def test_each_call_gets_its_own_answer(start_lab, fault):
 
             seen = strike(relay, fault, [b"ONCE\r\n$4\r\ndesk\r\n$1", b"-GUARD"])
             writes = [Write().absent("key-a"), Write().equals("key-a", 0, b"x"), Write().put("k", "v")]
-            outcomes = [client.write_all([write])[0] for write in writes]
+            outcomes = [outcome for write in writes for outcome in client.write_all([write])]
             assert [each.reason for each in outcomes] == ["exists", "differs", ""]
             assert outcomes[2].status is Status.APPLIED and len(seen) >= 2

@@ -18,6 +18,7 @@ class ScriptedNode {
  public:
   static constexpr const char* kHangUp = "hang up";
   static constexpr const char* kSilence = "";
+  static constexpr char kStray = '!';  // Before a reply that answers no command, and so gets no tag.
 
   explicit ScriptedNode(std::deque<std::string> answers, std::string info = "role:primary",
                         std::string_view address = "127.0.0.1:0")
@@ -77,10 +78,15 @@ class ScriptedNode {
   // An answer may hold several replies, or be malformed.
   static std::string tag(std::string_view replies, std::deque<std::string>& tags) {
     std::string output;
-    for (; !replies.empty() && !tags.empty(); tags.pop_front()) {
+    while (!replies.empty() && !tags.empty()) {
+      const bool is_stray = replies.starts_with(kStray);
+      replies.remove_prefix(is_stray ? 1 : 0);
       const std::size_t size = size_of_first(replies);
-      output.append(replies.substr(0, size)).append(tags.front());
+      output.append(replies.substr(0, size));
       replies.remove_prefix(size);
+      if (is_stray) continue;
+      output.append(tags.front());
+      tags.pop_front();
     }
     return output.append(replies);
   }

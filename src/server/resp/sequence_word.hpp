@@ -27,7 +27,8 @@ struct BookCheck {
   bool is_own(SequenceNumber number) const;
   // The same, as the sequencer takes it. Another book's claim becomes the highest number, which is nobody's.
   std::uint64_t own_claim(SequenceNumber claim) const {
-    return claim < kMaxSequence && (is_of_book(claim, 0) || is_own(claim)) ? claim.value : kMaxSequence;
+    const bool is_first_books = claim.book == 0 && !needs_book(claim);
+    return claim < kMaxSequence && (is_first_books || is_own(claim)) ? claim.value : kMaxSequence;
   }
 
   const feed::Source* source = nullptr;

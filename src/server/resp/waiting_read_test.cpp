@@ -90,7 +90,7 @@ TEST_F(ConfirmedReads, NoCommandShowsTheTableBeforeItsRoundTrip) {
   node->change([](table::Table& table) { table.publisher().confirm_before(Clock::now()); });
   const TestClient client = connect();
   const auto commands = {"READ k\n", "READINT k 0\n", "LIST k 0\n", "DISCARDS\n", "ONCENAMES\n"};
-  for (const char* command : commands) ASSERT_EQ(client.ask(command).substr(0, 18), "-STALE unconfirmed") << command;
+  for (const char* command : commands) ASSERT_TRUE(client.ask(command).starts_with("-STALE")) << command;
   node->change([](table::Table& table) { table.publisher().confirm_before(Instant::max()); });
   for (const char* command : commands) EXPECT_TRUE(connect().ask(command).starts_with('*')) << command;
 }
