@@ -38,4 +38,4 @@ Charging each name for its whole window when it first writes would spare the nam
 With [this patch](../../experiments/seen-outcomes.patch), a write could say that its client had all its earlier outcomes, and a record with no room then dropped them. The libraries said so whenever nothing was unanswered, so a kill switch always fitted.
 
 That gave up the second promise, and users of the libraries could tell. A holder that was replaced with a write unanswered got `unknown` once its successor had written, and `RECEIPT` lost outcomes that a library had received but its program had not yet recorded.
-Leaving the word to programs would not have helped the replaced holder, which never said it. An outcome that is lost cannot be asked for again, while `FULL` applies nothing and ends with a `FORGET`. So `SEEN` was removed before any release had it.
+Leaving the word to programs would not have helped the [replaced holder](K1171-seen-drops-a-replaced-holders-outcomes.md), which never said it. An outcome that is lost cannot be asked for again, while `FULL` applies nothing and ends with a `FORGET`. So `SEEN` was removed before any release had it.

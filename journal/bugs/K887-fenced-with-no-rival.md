@@ -26,7 +26,7 @@ What remains also needs another name with the same mark to be forgotten while th
 
 ## Cost
 
-Up to 49 KiB of the table. A forget by an earlier release left no mark, so a claim that stays unanswered through the upgrade itself can take a name that its replacement has released.
+Up to 49 KiB of the table. A forget by an earlier release left no mark, so the marks serve only a claim whose `since` [names its book](K1170-claim-across-an-upgrade.md).
 
 ## Tries and wrong guesses
 

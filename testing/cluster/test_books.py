@@ -81,7 +81,8 @@ def test_two_restores_that_share_their_numbers(start_lab, tmp_path):
         assert [str(reply).split()[:2] for reply in replies] == [["ERR", "NEEDSBOOK"], ["FENCED", str(claim)]]
     assert lab.client().call("WRITE", "ONCE", "stock", 1, "CLAIM", lab.client().own(claim)) > claim
     for resent in (claim, f"{others_book}:{claim}"):
-        assert isinstance(*lab.client().pipeline([("WRITE", "ONCE", "stock", 1, "CLAIM", resent)]), ReplyError)
+        reply, = lab.client().pipeline([("WRITE", "ONCE", "stock", 1, "CLAIM", resent)])
+        assert isinstance(reply, ReplyError)
     assert lab.client().call("WRITE", "ONCE", "heir", 1, "CLAIM", inherited_claim) > claim
     own = write(lab, "own")
     # One more election in either founding would have kept them apart by chance.

@@ -241,7 +241,8 @@ def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, re
         client.write(Write().put("k", "v"))
     assert client.next()
     assert client.read("k").values == [b"v"]
-    relay.on_reply = lambda link, data: forged(b"*2\r\n:99\r\n$-1\r\n", data) if data.startswith(b"*3\r\n:") else data
+    relay.on_reply = lambda link, data: (
+        forged(b"*2\r\n:99\r\n$-1\r\n", data) if data.startswith(b"*3\r\n:") else data)
     with pytest.raises(Error, match="not that of a Tidecast node"):
         client.read("k", "other")
 
@@ -380,7 +381,8 @@ def test_a_login_that_outlasts_its_try_is_kept_until_its_node_ends(has_restarted
 def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):
     relay.port = lab.node(5)["port"]
     relay.on_request = lambda link, data: (
-        link.client.sendall(forged(b"-NOPERM this user may not read 'k'\r\n", data)) if b"READAFTER" in data else data)
+        link.client.sendall(forged(b"-NOPERM this user may not read 'k'\r\n", data))
+        if b"READAFTER" in data else data)
     assert connect(relay.address, lab.address(6), read_timeout=10).read("k").values == [None]
     with pytest.raises(Error, match="NOPERM"):
         connect(relay.address, read_tries=1).read("k")

@@ -1,13 +1,8 @@
 """A faulty proxy repeats a reply or a request, and no library takes another's answer."""
-import sys
-from pathlib import Path
-
 import pytest
 
 from relay import Relay, untagged
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Status, Write  # noqa: E402
+from test_clients_network import Status, Write, connect
 
 FAULTS = {
     "reply twice": ("on_reply", lambda first, data: data + untagged(data)),
@@ -38,7 +33,7 @@ def test_each_call_gets_its_own_answer(start_lab, fault):
         lab = start_lab(4, "--set", f"0:clients.advertise={relay.address}", memory="4MiB")
         relay.port = lab.node(0)["port"]
         lab.client().call("WRITE", "PUT", "key-a", "is-a", "PUT", "key-b", "is-b", "PUT", "key-c", "is-c")
-        with Client([relay.address], name="desk", patience=10, silence=30, timeout=30, read_timeout=30) as client:
+        with connect(relay.address, read_timeout=30) as client:
             seen = strike(relay, fault, [b"key-", b"\nis-"])
             assert [client.read(f"key-{key}").values[0] for key in "abc"] == [b"is-a", b"is-b", b"is-c"]
             assert len(seen) >= 2

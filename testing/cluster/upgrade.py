@@ -91,9 +91,19 @@ def test_a_restored_clusters_write_without_books_gets_its_outcome_when_it_is_sen
     first = cluster.lab.client().call(*write(1))
     cluster.upgrade()
     client = cluster.lab.client()
-    replies = client.pipeline(write(request, each) for request in (1, 2) for each in (claim, client.own(claim)))
+    replies = client.pipeline(write(request, each) for request in (1, 2)
+                              for each in (claim, client.own(claim)))
     assert replies[:2] == [first] * 2 and all("NEEDSBOOK" in str(reply) for reply in replies[2:])
     assert client.call("LASTONCE", "desk") == 1
+
+
+def test_a_claim_that_is_sent_again_takes_no_name_that_was_released_before_the_upgrade(cluster):
+    call = cluster.lab.client().call
+    claim = ("CLAIM", "desk", 0, 111, call("PUT", "k", "v"))
+    call("RELEASE", "desk", call("CLAIM", "desk", call(*claim), 222))
+    cluster.upgrade()
+    with pytest.raises(ReplyError, match="^OUTDATED [0-9]+ unknown"):
+        cluster.lab.client().call(*claim)
 
 
 def test_the_way_back_is_a_backup_since_the_older_release_refuses_the_folders(cluster, tmp_path):

@@ -24,7 +24,9 @@ std::vector<std::string> Claimant::command(const Roster& roster) {
   if (!holder_) return {"CLAIM", name_, std::to_string(kMaxSequence)};
   const std::string holder = roster.own(*holder_).text();
   if (errand_ == Errand::release) return {"RELEASE", name_, holder};
-  return {"CLAIM", name_, holder, std::to_string(token_), std::to_string(free_at_)};
+  // With its book, it is trusted for longer. The highest number is no write of any book.
+  const SequenceNumber since(free_at_, free_at_ == kMaxSequence ? 0 : roster.book_id());
+  return {"CLAIM", name_, holder, std::to_string(token_), since.text()};
 }
 
 Claimant::Progress Claimant::on_reply(const Reply& reply) {

@@ -79,7 +79,8 @@ TEST(Client, AReplyOutOfTurnAnswersNoLaterWrite) {
 }
 
 TEST(Client, NorDoesOneThatComesAfterTheNextRequest) {
-  ScriptedNode node({":0", ":5", ScriptedNode::kStray + std::string(":5\r\n-GUARD 1 limit"), "-GUARD 1 limit"});
+  ScriptedNode node(
+      {":0", ":5", ScriptedNode::kStray + std::string(":5\r\n-GUARD 1 limit"), "-GUARD 1 limit"});
   Client client(options({node.server()}));
   EXPECT_EQ(client.write(Write()).sequence, 5);
   EXPECT_EQ(client.write(Write()).status, Outcome::Status::guard_failed);

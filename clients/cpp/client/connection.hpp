@@ -71,8 +71,8 @@ class Connection {
   // Duration::max() waits for ever.
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 
-  // From now on, an ECHO of a new tag follows each command, whose reply counts only if that tag comes next. So
-  // one that a proxy has added or lost answers no other command. Nothing may be unanswered.
+  // From now on, an ECHO of a new tag follows each command, whose reply counts only if that tag comes next.
+  // So one that a proxy has added or lost answers no other command. Nothing may be unanswered.
   void tag_replies();
 
   // Sends nothing yet. A pipeline may be of any length, because waiting for a reply also sends.

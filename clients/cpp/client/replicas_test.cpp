@@ -170,7 +170,8 @@ TEST(Client, AReplyOutOfTurnAnswersNoLaterRead) {
 
 TEST(Client, NorDoesOneThatComesAfterTheNextRead) {
   const std::string first = "*2\r\n:4\r\n$1\r\na", second = "*2\r\n:4\r\n$1\r\nb";
-  ScriptedNode node({kServed, first, ScriptedNode::kStray + first + "\r\n" + second, second}, "role:primary\r\ncluster_id:aa");
+  ScriptedNode node({kServed, first, ScriptedNode::kStray + first + "\r\n" + second, second},
+                    "role:primary\r\ncluster_id:aa");
   Client client(options({node.server()}));
   for (int read = 0; read < 2; ++read) ASSERT_TRUE(client.read({"a"}));
   EXPECT_THAT(client.read({"b"}).values, ElementsAre("b"));

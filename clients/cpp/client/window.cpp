@@ -93,8 +93,8 @@ void Window::number(Ticket ticket, std::string_view clauses, std::uint64_t reque
     return;
   }
   if (request == 0) request = ++*last_request_;
-  const std::size_t most = opening_.size() + claim_words_.size() + clauses.size() +
-                           2 * kMostRespFraming + kMostRespDigits;
+  const std::size_t most =
+      opening_.size() + claim_words_.size() + clauses.size() + 2 * kMostRespFraming + kMostRespDigits;
   char* const start = room_in(unsent_, unsent_bytes_, most);
   const auto put = [](char* at, std::string_view words) { return at + words.copy(at, words.size()); };
   char* const number = put(put_resp_header(start, '*', 6 + ticket.words), opening_);

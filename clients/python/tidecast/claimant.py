@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from .connection import ErrorReply, encode_command
 from .errors import Error
-from .sequences import text_of, to_send
+from .sequences import of_book, text_of, to_send
 
 _NO_SUCH_CLAIM = 2**53 - 1  # The refusal of it names the holder.
 _NO_SUCH_WRITE = 2**53 - 1  # No copy with it is applied, and the refusal names a write.
@@ -52,7 +52,9 @@ class Claimant:
         self._errand = _Errand(verb, holder, free_at, sends + 1)
         if holder is None:
             return encode_command("CLAIM", self._name, _NO_SUCH_CLAIM)
-        more = [self._token, free_at] if verb == "CLAIM" else []
+        # With its book, it is trusted for longer.
+        since = free_at if free_at == _NO_SUCH_WRITE else of_book(book)(free_at).text
+        more = [self._token, since] if verb == "CLAIM" else []
         return encode_command(verb, self._name, text_of(to_send(holder, book)), *more)
 
     def on_reply(self, reply: Any) -> None:

@@ -17,7 +17,8 @@ from .sequences import SequenceNumber, of_book
 _SHUN_AFTER_REFUSAL = 0.1
 _SILENCES_SHUNNED_AFTER_LOSS = 10
 _SHUN_AFTER_NO_INDEX = 10  # A node gains a pattern, or room for it, only by a restart.
-_PAGE_END = struct.Struct("<1024sQQQ")  # Longer than any key: a key, its size, the page's number and its book.
+# A key, its size, the page's number and its book. No key is as long.
+_PAGE_END = struct.Struct("<1024sQQQ")
 
 
 class Reading(NamedTuple):

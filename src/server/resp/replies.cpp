@@ -31,7 +31,8 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
       return fmt::format("OUTDATED {} {} this name has no claim at that number", outcome.number,
                          outcome.status == writes::Status::outdated ? "unapplied" : "unknown");
     case writes::Status::too_old:
-      return fmt::format("ERR this ONCE number was used, but only the last {} outcomes are kept", kOnceWindow);
+      return fmt::format("ERR this ONCE number was used, but only the last {} outcomes are kept",
+                         kOnceWindow);
     case writes::Status::fenced:
     case writes::Status::fenced_in_doubt:
       return fmt::format("FENCED {} {} this name {}", outcome.number,

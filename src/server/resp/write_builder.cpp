@@ -204,7 +204,8 @@ struct Build {
 // A later command of a transaction has no once, and the whole is encoded again.
 [[gnu::cold]] void mark_lack_of_book(std::byte* room) {
   const writes::EncodedClause once(room);
-  if (once.verb() == Verb::once) store_at(room + (once.bytes().data() - room), once.claim() | writes::kLacksBook);
+  if (once.verb() == Verb::once)
+    store_at(room + (once.bytes().data() - room), once.claim() | writes::kLacksBook);
 }
 
 // Each clause may come with a load, and so may the one that is too many.

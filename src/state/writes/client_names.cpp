@@ -165,7 +165,7 @@ std::optional<Outcome> ClientNames::answer_claim(const EncodedClause& clause, co
   if (since > last) return Outcome{.status = Status::outdated, .number = last.value};
   // The first knows each name but only for a while, and the second lasts but is shared.
   if (!forgets_.may_be_forgotten_after(clause.key(), since) ||
-      OnceRecord(clause.key(), false).marked_at(table_) <= since)
+      (clause.offset() != kBareSince && OnceRecord(clause.key(), false).marked_at(table_) <= since))
     return std::nullopt;
   return Outcome{.status = Status::outdated_in_doubt, .number = last.value};
 }
@@ -175,7 +175,8 @@ std::optional<Outcome> ClientNames::answer_claim(const EncodedClause& clause, co
 //
 // Only a claim proves that the record covers all of its sender's requests. A bare ONCE may have been applied
 // before a FORGET.
-Outcome ClientNames::answer_fenced(const EncodedClause& clause, std::uint64_t claim, const NameState& state) const {
+Outcome ClientNames::answer_fenced(const EncodedClause& clause, std::uint64_t claim,
+                                   const NameState& state) const {
   const Outcome in_doubt{.status = Status::fenced_in_doubt, .number = state.claim};
   if (state.claim == 0 || claim != state.tenure.predecessor.claim) return in_doubt;
   const bool is_bare = claim == 0;
@@ -191,7 +192,8 @@ Outcome ClientNames::answer_fenced(const EncodedClause& clause, std::uint64_t cl
 // Only the releases with narrow receipts applied such a request, and a copy still gets the outcome they gave.
 Outcome ClientNames::answer_without_book(const EncodedClause& once, const NameState& state) const {
   const std::uint64_t claim = once.claim() - kLacksBook;
-  const Outcome outcome = claim == state.claim ? find_receipt(once, state) : answer_fenced(once, claim, state);
+  const Outcome outcome =
+      claim == state.claim ? find_receipt(once, state) : answer_fenced(once, claim, state);
   const bool is_kept = outcome.status == Status::done || outcome.status == Status::guard;
   const std::optional kept =
       is_kept ? OnceRecord(once.key(), state.is_displaced).receipt(table_, once.number()) : std::nullopt;

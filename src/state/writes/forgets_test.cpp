@@ -82,6 +82,17 @@ TEST(Forgets, TheTableTellsWhichNamesWereNotForgottenOnceTheMemoryIsLost) {
   EXPECT_EQ(primary.write({{.verb = Verb::claim, .key = "other", .since = 1}}), done(5));
 }
 
+TEST(Forgets, AClaimThatAnEarlierReleaseCouldHaveAppliedTrustsNoMark) {
+  Primary primary;
+  primary.write_all({{put("k", "v")}, {put("k", "w")}});
+  primary.apply_all();
+  restart(primary);
+  Clause resent{.verb = Verb::claim, .key = "desk", .offset = kBareSince, .since = 1};
+  EXPECT_EQ(primary.write({resent}).status, Status::outdated_in_doubt);
+  resent.offset = 0;
+  EXPECT_EQ(primary.write({resent}).status, Status::done);
+}
+
 TEST(Forgets, NoNameIsTakenForAnotherOnceTheMemoryIsLost) {
   Primary primary;
   for (int job = 0; OnceRecord("desk", false).marked_at(primary.table) == Sequence{}; ++job) {

@@ -42,11 +42,14 @@ constexpr bool reads_number(Verb verb) {
 
 // A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
 constexpr std::uint64_t kAnyClaim = ~0ULL;
-// In the claim of a once, if that or a guard's number needs a book and has none. No claim has this bit, so the
-// write is never applied.
+// In the claim of a once, if that or a guard's number needs a book and has none. No claim has this bit, so
+// the write is never applied.
 constexpr std::uint64_t kLacksBook = 1ULL << 63;
 // For a claim that does not say when its name was free.
 constexpr std::uint64_t kAnyTime = ~0ULL;
+// The offset of a claim whose `since` named no book, as none did before version 6. Its first copy and a
+// forget may both be from then, when forgets left no marks.
+constexpr std::uint32_t kBareSince = 1;
 
 // EQUALS is for flags, states and tags. It reads eight bytes at a time on the thread that decides every
 // write.
