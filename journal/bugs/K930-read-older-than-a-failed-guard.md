@@ -29,3 +29,5 @@ One more round trip for each connection to a primary, and one store for each bat
 ## Tries and wrong guesses
 
 A number in every `GUARD` reply would have broken programs that take its last word for the reason. A receipt keeps no number for a failed guard, so the reply cannot always give the decision's own.
+
+A deposed primary was suspected of giving a guard the number of a lost write, which its successor uses again. It does not: it answers a batch only if the next primary keeps the batch's record, and so every number up to its last. `test_a_deposed_primary_answers_what_was_kept_and_refuses_what_was_lost` now has a guard on each side of that line.

@@ -124,10 +124,10 @@ def test_names_that_have_used_all_the_room_cost_no_client_its_outcomes(start_lab
     assert [each.last_request() for each in (newer, *hogs)] == [128] + [0] * 10
     for size in (10_000, 0):
         assert bare.pipeline(("PUT", f"{size}:{key}", bytes(size)) for key in range(300))[-1].code == "FULL"
-    assert not all(all(hog.write_all(Write() for _ in range(8192))) for hog in hogs)
-
-    halts = [outcome.status for each in (keeper, newer)
-             for outcome in each.write_all([Write().put("halt", "1")])]
+    halts = []
+    for client in (keeper, newer):
+        assert not all(all([*hog.write_all(Write() for _ in range(8192))]) for hog in hogs)
+        halts += [outcome.status for outcome in client.write_all([Write().put("halt", "1")])]
     assert older.next().status is Status.APPLIED
     assert bare.pipeline(("RECEIPT", "keeper", request) for request in range(1, 129)) == kept
     assert lab.read(4, "halt", after=bare.call("PUT", "halt", "2"))[1] == b"2"

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import VOTERS, Cluster
 from harness import eventually
-from resp_client import ReplyError
+from resp_client import ReplyError, encode
 
 
 def test_a_deposed_primary_answers_what_was_kept_and_refuses_what_was_lost(lab):
@@ -16,18 +16,22 @@ def test_a_deposed_primary_answers_what_was_kept_and_refuses_what_was_lost(lab):
     assert cluster.call(cluster.await_primary(), "HANDOVER", 0) == 0
     cluster.await_primary([0])
     with cluster.client(0) as client:
+        client.call("CLIENT", "GUARDSEQ")
         before = client.call("PUT", "before", "x")
         cluster.run("fault", "--to", 0, "--drop", 1)
         sent = cluster.info(0)["bytes_sent"]
-        client.send("PUT", "kept", "x")
+        client.socket.sendall(encode("PUT", "kept", "x") + encode("WRITE", "ABSENT", "kept"))
         eventually(lambda: cluster.info(0)["bytes_sent"] > sent)
         cluster.run("fault", "--from", 0, "--drop", 1)
         client.send("PUT", "lost", "x")
+        client.send("WRITE", "ABSENT", "lost")
         successor = cluster.await_primary(VOTERS[1:])
         assert cluster.call(successor, "PUT", "other", "x") == before + 2, "the lost write's number"
         cluster.run("heal")
         assert client.receive() == before + 1
-        assert str(client.receive()) == f"NOTPRIMARY {cluster.info(successor)['primary']}"
+        assert str(client.receive()) == f"GUARD 0 exists {before + 1}"
+        for _ in ("the lost write", "the guard that saw it"):
+            assert str(client.receive()) == f"NOTPRIMARY {cluster.info(successor)['primary']}"
     cluster.await_serving()
     assert lab.read(0, "kept", "lost")[1:] == [b"x", None]
 

@@ -78,7 +78,6 @@ def test_a_restored_clusters_write_without_books_gets_its_outcome_when_it_is_sen
         Path(cluster.entries[node]["table"]).unlink(missing_ok=True)
         shutil.rmtree(tmp_path / f"lab/node-{node}", ignore_errors=True)
     for node in VOTERS:
-        shutil.rmtree(cluster.entries[node]["data"], ignore_errors=True)
         older("restore", tmp_path / "backup", "--data", cluster.entries[node]["data"])
     cluster.bring_up(OLDER)
     claim = cluster.lab.client().call("CLAIM", "desk")

@@ -53,8 +53,8 @@ class Claimant:
         if holder is None:
             return encode_command("CLAIM", self._name, _NO_SUCH_CLAIM)
         # With its book, it is trusted for longer.
-        since = free_at if free_at == _NO_SUCH_WRITE else of_book(book)(free_at).text
-        more = [self._token, since] if verb == "CLAIM" else []
+        since = str(free_at) if free_at == _NO_SUCH_WRITE else of_book(book)(free_at).text
+        more = [str(self._token), since] if verb == "CLAIM" else []
         return encode_command(verb, self._name, text_of(to_send(holder, book)), *more)
 
     def on_reply(self, reply: Any) -> None:
