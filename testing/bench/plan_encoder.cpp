@@ -14,7 +14,7 @@ void PlanEncoder::begin(Commands& out, std::size_t words, std::uint64_t index) c
   out.word(client_);
   out.number(index);
   out.word("CLAIM");
-  out.number(claim_);
+  out.word(claim_);
 }
 
 void PlanEncoder::encode(Commands& out, std::uint64_t first, std::uint64_t last) {

@@ -12,8 +12,8 @@ namespace tidecast::bench {
 class PlanEncoder {
  public:
   // `client` is the name for ONCE, or empty.
-  PlanEncoder(const Plan& plan, std::size_t lane, std::string client, std::uint64_t claim)
-      : plan_(plan), lane_(lane), client_(std::move(client)), claim_(claim) {}
+  PlanEncoder(const Plan& plan, std::size_t lane, std::string client, std::string claim)
+      : plan_(plan), lane_(lane), client_(std::move(client)), claim_(std::move(claim)) {}
 
   void encode(Commands& out, std::uint64_t first, std::uint64_t last);
 
@@ -24,7 +24,7 @@ class PlanEncoder {
   const Plan& plan_;
   std::size_t lane_;
   std::string client_;
-  std::uint64_t claim_;
+  std::string claim_;
   TradingRecord record_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/books.hpp"
 #include "bench/info.hpp"
 
 namespace tidecast::bench {
@@ -22,6 +23,7 @@ void Writer::watch_primary() {
   const Info info(pipe_.call({"INFO"}).text);
   // Valkey has no epochs.
   if (info.text("epoch").empty()) return voters_.clear();
+  book_ = info.text("book_id");
   witness_.watch(pipe_.server().address, info.number("epoch"), info.text("cluster_id"));
 }
 
@@ -37,6 +39,11 @@ std::uint64_t Writer::insist(std::initializer_list<std::string_view> command) {
       continue;
     }
   }
+}
+
+std::string Writer::claim(std::string_view name) {
+  const std::uint64_t number = insist({"CLAIM", name, "0", "1"});
+  return needs_book(number) ? fmt::format("{}:{}", book_, number) : std::to_string(number);
 }
 
 bool Writer::step(Instant now, std::uint64_t due) {

@@ -49,6 +49,8 @@ class Writer {
   // Sends a command that is safe to send again, while no write is unanswered. A node deals connections to its
   // threads in turn, so a second connection for each writer would leave every other thread idle.
   std::uint64_t insist(std::initializer_list<std::string_view> command);
+  // Returns the word for the claim.
+  std::string claim(std::string_view name);
 
   // How many more may go now.
   virtual std::uint64_t room(std::uint64_t in_flight) const = 0;
@@ -69,6 +71,7 @@ class Writer {
   Duty window_full_;
   std::optional<Instant> full_since_;
   Setup setup_;
+  std::string book_;
   bool repeatable_;
   Pipe pipe_;
   // As the client libraries have.

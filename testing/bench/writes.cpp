@@ -66,7 +66,7 @@ PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
     : Writer(std::move(setup), once),
       plan_(plan),
       client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : ""),
-      encoder_(plan, lane(), client_, once ? insist({"CLAIM", client_, "0", "1"}) : 0) {}
+      encoder_(plan, lane(), client_, once ? claim(client_) : "") {}
 
 void PlanWriter::finish() {
   if (!client_.empty()) insist({"WRITE", "FORGET", client_});
