@@ -6,10 +6,11 @@ from contextlib import suppress
 
 # How the ECHO ends that follows each of a library's commands, and so does its reply.
 _TAG = re.compile(rb"\$8\r\n[0-9a-f]{8}\r\n\Z")
+_TAG_BYTES = 14
 
 
 def _last_tag(data):
-    return found[0] if (found := _TAG.search(data[-14:])) else b""
+    return found[0] if (found := _TAG.search(data[-_TAG_BYTES:])) else b""
 
 
 def untagged(data):
@@ -79,6 +80,9 @@ class Relay:
         with suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
+                if len(data) > _TAG_BYTES and _last_tag(data[:_TAG_BYTES]):  # It ends the reply before.
+                    sink.sendall(data[:_TAG_BYTES])
+                    data = data[_TAG_BYTES:]
                 if data := getattr(self, hook)(link, data):
                     sink.sendall(data)
         link.cut()

@@ -26,6 +26,8 @@ CALLS = {b"READAFTER": lambda client: client.read("k"), b"LIST": lambda client: 
 def node():
     """Answers each verb as its `replies` say."""
     class Handler(socketserver.StreamRequestHandler):
+        disable_nagle_algorithm = True
+
         def handle(self):
             with suppress(OSError):
                 while count := self.rfile.readline():
