@@ -1,5 +1,6 @@
 #include "cli/command.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <csignal>
@@ -31,9 +32,18 @@ void refuse_missing_values(std::span<char*> words) {
   }
 }
 
+// Otherwise a file or socket would take a closed stream's number, and get its messages. Reading the input and
+// writing the output still fail.
+void fill_closed_streams() {
+  int stream = 0;
+  for (const int mode : {O_WRONLY, O_RDONLY, O_WRONLY})
+    if (fcntl(stream++, F_GETFD) < 0) open("/dev/null", mode);
+}
+
 }  // namespace
 
 int run_command(int argc, char** argv) {
+  fill_closed_streams();
   std::signal(SIGPIPE, SIG_IGN);
   CLI::App app("Tidecast: a replicated store whose replicas are right or refuse", "tidecast");
   app.set_version_flag("--version", TIDECAST_VERSION);

@@ -1,6 +1,7 @@
 #include "base/say.hpp"
 #include "bulk/import.hpp"
 #include "bulk/text.hpp"
+#include "cli/answer.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
@@ -48,7 +49,7 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     bulk::RowReader reader(file->as<std::string>(), reading);
     if (*check) {
       const auto report = [](const bulk::BadRow& row) { say("{}\n", row.what()); };
-      fmt::print("{} rows can be imported.\n", bulk::check_rows(reader, report));
+      answer("{} rows can be imported.\n", bulk::check_rows(reader, report));
       return report_duplicates(reader);
     }
     node.connect();  // A wrong address fails now, and not after the wait for a primary.

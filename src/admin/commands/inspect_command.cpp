@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/answer.hpp"
 #include "cli/command.hpp"
 #include "disk/inspect.hpp"
 #include "disk/survivor.hpp"
@@ -8,8 +9,7 @@ namespace tidecast::cli {
 namespace {
 
 void report(std::string_view name, const std::string& value) {
-  fmt::print("{:<15} {}\n", fmt::format("{}:", name), value);
-  std::fflush(stdout);
+  answer("{:<15} {}\n", fmt::format("{}:", name), value);
 }
 
 void inspect(const std::vector<std::string>& paths) {
@@ -17,7 +17,7 @@ void inspect(const std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     report("path", path);
     disk::inspect(path, report);
-    fmt::print("\n");
+    answer("\n");
   }
   const disk::Holding most = disk::find_fullest(paths);
   report("holds the most", fmt::format("{}, up to write {} in epoch {}", most.path.string(),

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/answer.hpp"
 #include "cli/command.hpp"
 #include "node/check.hpp"
 #include "node/node.hpp"
@@ -18,7 +19,7 @@ const Command kServe("serve", "Run one node", [](CLI::App& app) {
     if (*check) {
       node::check(config);
       if (!config.clients.passwords_file.empty()) resp::require_unedited(config.clients.passwords_file);
-      fmt::print("{} and all that it names are valid for node {}.\n", *file, config.node);
+      answer("{} and all that it names are valid for node {}.\n", *file, config.node);
       return;
     }
     node::serve(config);

@@ -8,6 +8,7 @@
 #include "bulk/lost_writes.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/resends.hpp"
+#include "cli/answer.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
@@ -230,7 +231,7 @@ void set_up_status(CLI::App& app) {
   const CLI::Option* json = app.add_flag("--json")->description("Print one JSON object");
   app.callback([=] {
     const Sites sites = Site(server).state();
-    fmt::print("{}", *json ? status::to_json(sites) + "\n" : status::to_screen(sites));
+    answer("{}", *json ? status::to_json(sites) + "\n" : status::to_screen(sites));
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/answer.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
@@ -34,8 +35,8 @@ void watch(const ServerOptions& server, bool as_json) {
 void answer_can_stop(const ServerOptions& server, NodeId node, bool as_json) {
   const status::Verdict verdict =
       status::can_stop({server.server(), server.servers(), server.access()}, node);
-  fmt::print("{}\n", as_json ? status::to_json(verdict)
-                             : fmt::format("{}. {}", verdict.allowed ? "Yes" : "No", verdict.reason));
+  answer("{}\n", as_json ? status::to_json(verdict)
+                         : fmt::format("{}. {}", verdict.allowed ? "Yes" : "No", verdict.reason));
   if (!verdict.allowed) throw CLI::RuntimeError(kMustNotStop);
 }
 
@@ -53,7 +54,7 @@ const Command kStatus(
         } else if (*watching) {
           watch(server, !json->empty());
         } else {
-          fmt::print("{}", describe(server, !json->empty()));
+          answer("{}", describe(server, !json->empty()));
         }
       });
     });
