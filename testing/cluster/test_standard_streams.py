@@ -19,7 +19,7 @@ def test_a_question_fails_if_its_answer_is_lost(lab, tmp_path):
     tidecast("keygen", tmp_path / "key")
     assert fails_on_a_full_disk("inspect", tmp_path / "key")
     (tmp_path / "rows.csv").write_text("key,value\nk,v\n")
-    assert fails_on_a_full_disk("import", "--check", tmp_path / "rows.csv")
+    assert fails_on_a_full_disk("import", "--check", "--rows", "1", tmp_path / "rows.csv")
 
 
 @pytest.mark.parametrize("stream", [1, 2])
