@@ -35,7 +35,7 @@ A disk that lacks bandwidth still needs the time to write its backlog, and so do
 
 ## Test
 
-`test_two_standbys_with_slow_disks_do_not_hold_up_an_election` was expected to fail, and now passes. `BacklogTest` has the shared sync, its torn and damaged batches, and the grown segment. `SlowDisk.TwoOfThemVoteAheadOfTheirBacklogs` is the simulator's.
+`test_two_standbys_with_slow_disks_do_not_hold_up_an_election` was expected to fail, and now passes. `BacklogTest` has the shared sync, its torn and damaged batches, and the grown segment. `SlowDisk.TwoOfThemVoteAheadOfTheirBacklogs` is the simulator's. `TwoOfThemDelayAnOpeningByOneSyncAtMost` is expected to fail: with syncs of 60 ms, the epoch opens after 161 to 221 ms.
 
 `BacklogTest.AGrownSegmentThatIsCutBackIsDamagedWithoutTheNote…` was expected to fail, and now passes.
 

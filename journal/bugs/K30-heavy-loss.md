@@ -1,6 +1,6 @@
 # K30: Heavy loss shrank every node's frames, and a lossy node kept reloading
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,18 +22,24 @@ A node that has lately lost a beacon names no size until the primary has tried e
 
 A repair that is lost comes again only after the bound. That refused 5 to 20% of reads at 30% loss, and 67 to 91% at 50%. With [parity frames](../parity-frames.md), lasting loss of either kind refuses under 0.1%. A node with heavy loss also asks again sooner, which covers the time until parity begins.
 
-Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
+Loss that began just as a node's first trials arrived still shrank the frames, since the node had lost no beacon yet. It did so too at a node that had just started.
+Such a node now names a size only once 32 beacons in a row have followed its first trial, unless that size is at least the one that it named to the last primary. At 30% loss that happens about once in 100,000 tries.
+
+The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
 
 ## Test
 
 `FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss` and `LossyVoter.FollowsAStandbysLogAndDoesNotKeepReloading` fail without the fixes. `FullSize.HeavyLossAtEveryReplicaRefusesNextToNoRead` and `LosingHalfOfAllFramesRefusesNextToNoRead` fail without parity.
+`FullSize.LossThatBeginsWithAnElectionShrinksNoFrame`, `Beacons.LossThatBeginsWithTheFirstTrialsNamesNoSmallerSize` and `NorDoesLossAtANodeThatHasJustStarted` fail without the last fix.
 
 ## Cost
 
-On a path that is both narrow and lossy, large writes wait 0.4 s after a change of primary, as they do when a path narrows.
+On a path that is both narrow and lossy, large writes wait 0.4 s after a change of primary, as they do when a path narrows. A node that starts behind a narrow path says so about 70 ms later than it did.
 
 ## Tries and wrong guesses
 
 The repairs in the bad runs were slivers, so they were first all broadcast, and then rounded to whole frames. Neither helped. A trace then showed that the slivers were whole frames of the smaller size. Falling back on only one earlier donor left 4 of 48 runs reloading, when both had paused their logs.
+
+Sending each size eight times at the start of an epoch was considered. It would put 190 kB on every link just as all nodes probe, and a shallow queue would drop the large frames first.
 
 Sending every new frame and repair three times brought 30% loss under 1% of reads, and left 50% loss at 57 to 82% in most seeds. Copies of new frames alone left 2 to 5%. All copies were undone, since they filled links: [K234](K234-shallow-queue-never-recovers.md) and [K235](K235-copies-flood-healthy-replicas.md).

@@ -12,20 +12,31 @@ In an overload, one paused replica cost writers a third of their rate, or two th
 
 ## Cause
 
-A replica with no time to spare gains only if writers leave it room, which the fix of [K22](K22-behind-until-overload-ends.md) makes them do.
+With room to spare, there were three causes:
+
+- A replica that was working off its backlog held the pace to two thirds of its capacity, though it would have gained on any load under all of it.
+- A crowd's repairs took nine tenths of the pace from writers, at any load.
+- Those repairs began at their full rate. Behind narrow links they overflowed the queues of the healthy replicas, which then refused until the crowd was done.
+
+With no room, a replica gains only if writers leave it some, which the fix of [K22](K22-behind-until-overload-ends.md) makes them do.
 
 ## Fix
 
-Left to try: always hold the pace a fixed share below capacity, so that a catch-up changes nobody's rate. Or send the snapshot over a second network.
+The three causes are fixed. [The journal](../catch-up-beside-writers.md) has the design and the figures, and shows what must give where there is no room.
+
+**It is open in part.** Writers still wait once their load is over nine tenths of what a returning replica applies, or over two thirds of a link that a crowd's repairs fill. Up to the full capacity, that is a choice of margin and no necessity.
+Nothing was changed for nodes that share cores.
 
 ## Test
 
-In `FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts`, the check that writers keep their rate is expected to fail.
+The nine cases of `Returning` and `ThreePausedBehindNarrowLinks.SlowNobodyIfTheLinksHaveRoom` fail without the fix. `Crowd` in `control_test.cpp` holds the rules.
+`NorIfTheLinksHaveLittleRoom` is expected to fail, and so is the check that writers keep their rate in `FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts`.
 
 ## Cost
 
-None.
+Replicas refuse reads for longer, since writers no longer make way: `pause × load / (capacity − load)`. At 80% of the nominal capacity, a crowd that was paused for 300 ms serves after 1.4 s, where it took 0.4 s.
+A crowd's repairs take about 5 ms to reach their rate. A flow report has a new flag.
 
 ## Tries and wrong guesses
 
-None.
+See [the journal](../catch-up-beside-writers.md#tries-and-wrong-guesses).

@@ -296,6 +296,49 @@ TEST_F(CrowdBehindNarrowLinks, ServesAgainAfterTwoOfThemWerePaused) {
   expect_all_serve_within(40s);
 }
 
+// Three of the four are paused, so they are repaired by broadcast.
+class ThreePausedBehindNarrowLinks : public PausedBehindANarrowLink {
+ protected:
+  struct Return {
+    Duration length;
+    double written;   // As a share of a link.
+    double refusing;  // By the one that ran on.
+  };
+  Return pause_three_under(double load) {
+    narrow(nodes(kVoters, kPaused + 1), kQueueBytes);
+    writer.emplace(trial->cluster, SteadyWriter::Load{load * kLink, kValueBytes, 200us});
+    write_for(1s);
+    for (NodeId node = kVoters + 1; node <= kPaused; node++)
+      trial->cluster.machines[node].process->pause_until(world.now() + 2s);
+    write_for(2s);
+    const double before = writer->written();
+    double refusing = 0;
+    int steps = 0;
+    do {
+      refusing += writer->write_for(100ms, nodes(kVoters, kVoters + 1));
+    } while (++steps < 200 && !paused().is_serving());
+    EXPECT_TRUE(paused().is_serving());
+    return {steps * 100ms, (writer->written() - before) / to_seconds(steps * 100ms) / kLink,
+            refusing / steps};
+  }
+};
+
+TEST_F(ThreePausedBehindNarrowLinks, SlowNobodyIfTheLinksHaveRoom) {
+  const Return back = pause_three_under(0.5);
+  EXPECT_GT(back.written, 0.49);
+  EXPECT_LT(back.refusing, 0.01);
+}
+
+TEST_F(ThreePausedBehindNarrowLinks, NorIfTheLinksHaveLittleRoom) {
+  const Return back = pause_three_under(0.8);
+  expect_open_bug("K995", [&] { EXPECT_GT(back.written, 0.78); });
+}
+
+TEST_F(ThreePausedBehindNarrowLinks, ReturnFromAnOverloadAsSoonAsOneDoes) {
+  const Return back = pause_three_under(2);
+  expect_open_bug("K751", [&] { EXPECT_LT(back.length, 6s); });
+}
+
 // Two of six have links under half as fast as the others', so they miss the same frames.
 class TwoBehindSlowerLinks : public PausedBehindANarrowLink {
  protected:

@@ -1,3 +1,4 @@
+#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -69,6 +70,21 @@ TEST_F(SlowDisk, TwoOfThemVoteAheadOfTheirBacklogs) {
   const Instant lost = world.now();
   run_until([&] { return cluster().primary() != nullptr; });
   EXPECT_LT(world.now(), lost + 2 * kSync);  // The one that was under way, and the vote's.
+  trial->settle();
+}
+
+// Three voters must sync the opening, and one of them is slow.
+TEST_F(SlowDisk, TwoOfThemDelayAnOpeningByOneSyncAtMost) {
+  constexpr Duration kSync = 30 * kTimeout;
+  scenario.ring_bytes = 1 << 20;
+  start();
+  for (const NodeId slow : {3, 4}) process(slow).drive()->slow_until(world.now() + kForEver, kSync);
+  run(10);
+  kill(0);
+  const Instant lost = world.now();
+  run_until([&] { return cluster().primary() && cluster().primary()->peer().log().is_epoch_open(); });
+  const Duration outage = world.now() - lost;
+  expect_open_bug("K21", [&] { EXPECT_LT(outage, 2 * kSync); });  // With the one that was under way.
   trial->settle();
 }
 

@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "base/test_open_bug.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "snapshot/writer.hpp"
 
@@ -135,6 +136,49 @@ TEST_F(PauseTest, ItsCheckpointStaysSmallThoughWritesOutrunTheDisk) {
   EXPECT_GT(answered, 40);
   EXPECT_LE(largest, 10 << 20);
   voter.until([&] { return voter.progress.resumable == voter.end; });
+}
+
+// The table holds 8 MB.
+class PauseUnderWrites : public PauseTest {
+ protected:
+  // Whether the log can resume before the disk has written 40 MB, while writes come at that share of its
+  // rate.
+  bool ends_under(std::uint64_t percent) {
+    Voter voter(Options{.folder = options.folder, .checkpoint_after = 1 << 20, .retain_log = 0});
+    log.keys = 10'000;
+    for (int record = 0; record < 10; ++record) {
+      log.write(8, 100'000);
+      voter.sync(log);
+      voter.apply();
+    }
+    Log later(2);
+    later.write(1, 50'000);
+    constexpr std::uint64_t kMost = 40'000'000;
+    std::atomic<std::uint64_t> written{0}, answered{0};
+    set_hook([&](const Call& call) {
+      if (call.kind != Call::Kind::write || call.size < 512 * 1024) return 0;
+      for (written += call.size; answered < written && answered < kMost;) std::this_thread::yield();
+      return 0;
+    });
+    voter.disk.pause();
+    std::uint64_t applied = 0;
+    voter.until([&] {
+      const std::uint64_t so_far = written;
+      for (; applied < so_far * percent / 100; applied += later.end().position.value)
+        voter.feed.on_applied(later.range({}, later.end().position));
+      answered = so_far;
+      return so_far >= kMost || voter.progress.resumable > Position{};
+    });
+    set_hook({});
+    return answered < kMost;
+  }
+};
+
+TEST_F(PauseUnderWrites, ItEndsOnADiskThatIsOverTwiceAsFast) { EXPECT_TRUE(ends_under(40)); }
+
+TEST_F(PauseUnderWrites, ItEndsOnADiskThatIsALittleFaster) {
+  const bool has_ended = ends_under(90);
+  expect_open_bug("K87", [&] { EXPECT_TRUE(has_ended); });
 }
 
 TEST_F(PauseTest, AFolderThatIsRemovedMeanwhileIsMadeAgain) {

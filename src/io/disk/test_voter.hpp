@@ -48,6 +48,7 @@ class Log {
   explicit Log(std::uint64_t seed) : random_(seed) {}
 
   std::int64_t unix_ns = 0;  // Of later records.
+  std::uint64_t keys = 8;    // Among which its writes choose.
 
   const log::Point& end() const { return end_; }
   Bytes range(Position from, Position to) const { return Bytes(bytes_).subspan(from.value, to - from); }
@@ -66,7 +67,7 @@ class Log {
     Buffer body(count * (value_bytes + 64));
     writes::ChangeEncoder encoder(body.data());
     for (std::size_t i = 0; i < count; ++i) {
-      encoder.put(fmt::format("key{}", random_.below(8)), Buffer(value_bytes, std::byte(random_.next())));
+      encoder.put(fmt::format("key{}", random_.below(keys)), Buffer(value_bytes, std::byte(random_.next())));
       encoder.end_write();
     }
     add(log::RecordKind::writes, end_.epoch, count, {body.data(), encoder.end()});

@@ -2,6 +2,7 @@
 
 #include "flow/messages.hpp"
 #include "flow/pace.hpp"
+#include "flow/relief.hpp"
 #include "flow/reports.hpp"
 #include "flow/statistics.hpp"
 
@@ -30,6 +31,7 @@ enum class Cargo {
 enum class Repair {
   unicast,
   broadcast,
+  parity,  // It follows new frames, and waits for nothing but the links.
   urgent,  // A broadcast that a commit waits for.
 };
 
@@ -40,6 +42,10 @@ class Control {
   Control(const Timing& timing, Statistics& statistics, Instant now);
   Control(const Control&) = delete;
   ~Control();
+
+  // Starts from the last primary's pace, if it had one. The writes that waited for an election would
+  // otherwise all pass before any follower could report.
+  void inherit(Instant now, std::uint64_t pace);
 
   // Wait::none if the write may be decided now. Then call on_written() with what it added to the log.
   Wait admit(Instant now, const Demand& demand);
@@ -57,7 +63,7 @@ class Control {
     if (const auto rate = pace_.link(); rate && time_for(bytes, *rate) > timing_.late())
       pace_.on_reached(now);
   }
-  bool may_repair(Instant now) { return links_.allows(now) && pace_.allows_repair(now); }
+  bool may_repair(Instant now);
   void on_repaired(Instant now, std::uint64_t bytes, Repair repair);
 
   // Enough standbys have confirmed a newer frame, this long after it left.
@@ -88,6 +94,7 @@ class Control {
   Pace pace_;
   Budget links_;
   Budget reserve_;  // By which small writes on idle connections may overdraw the pace.
+  Relief relief_;
   Reports reports_;
   std::bitset<kMaxNodes> stragglers_;
   Instant round_began_, polled_;

@@ -122,6 +122,59 @@ TEST_F(Flow, RepairsKeepToThePaceOnlyForACrowdACommitOrFullLinks) {
   EXPECT_DOUBLE_EQ(repaired({.link_kb = 50'000}, Repair::unicast), 200e6);
 }
 
+// Seven replicas that can apply 400 MB/s are far behind, and get all the repairs that may leave.
+class Crowd : public Flow {
+ protected:
+  struct Rates {
+    double written = 0, repaired = 0;
+  };
+  Rates repair(Duration length, std::uint32_t link_kb = 0, std::uint64_t parity_bytes = 0) {
+    const Report report{.capacity = link_kb > 0 ? link_kb * 1000ULL : 400'000'000,
+                        .wait_us = link_kb > 0 ? kAimUs : 100'000,
+                        .is_far_behind = 1,
+                        .is_returning = 1,
+                        .link_kb = link_kb};
+    const auto steps = static_cast<double>(length / kStep);
+    Rates rates;
+    for (const Instant end = now + length; now < end;) {
+      const double written = run(kStep, 7, report);
+      rates.written += written / steps;
+      if (written > 0 && parity_bytes > 0) control.on_repaired(now, parity_bytes, Repair::parity);
+      for (; control.may_repair(now) && control.advice().many_are_behind;
+           rates.repaired += kBatch / to_seconds(length))
+        control.on_repaired(now, kBatch, Repair::broadcast);
+    }
+    return rates;
+  }
+};
+
+TEST_F(Crowd, ItsRepairsStartSlowlyAndRiseToWhatItAppliesBesideTheWriters) {
+  EXPECT_LT(repair(2ms).repaired, 30e6);
+  repair(10ms);
+  const Rates rates = repair(100ms);
+  EXPECT_NEAR(rates.written, 200e6, 1);
+  EXPECT_NEAR(rates.repaired, 400e6, 5e6);
+}
+
+TEST_F(Crowd, OnFullLinksItsRepairsTakeWhatWritersLeave) {
+  repair(30ms, 300'000);
+  const Rates rates = repair(100ms, 300'000);
+  EXPECT_NEAR(rates.written, 200e6, 1);
+  EXPECT_NEAR(rates.repaired, 100e6, 3e6);
+}
+
+TEST_F(Crowd, WritersThatLeaveNothingGiveWayToIt) {
+  repair(60ms, 100'000);
+  const Rates rates = repair(100ms, 100'000);
+  EXPECT_NEAR(rates.written, 10e6, 2e6);
+  EXPECT_NEAR(rates.repaired, 90e6, 2e6);
+}
+
+TEST_F(Crowd, ParityStarvesNoRepair) {
+  repair(100ms, 0, 3 * kBatch);
+  EXPECT_GT(repair(100ms, 0, 3 * kBatch).repaired, 20e6);
+}
+
 class PacedRepair : public Flow {
  protected:
   void expect_no_lead_and_writers_to_make_it_up(const Report& report, Repair repair) {
@@ -162,8 +215,10 @@ TEST_F(Flow, ACrowdThatIsFarBehindHoldsThePaceToWhatRepairsCanOutrun) {
   run(10ms, 6, {.is_far_behind = 1});
   EXPECT_EQ(statistics.pace, 0U);
   run(10ms, 7, {.is_far_behind = 1});
-  EXPECT_NEAR(statistics.pace, 444e6, 1e6);
+  EXPECT_NEAR(statistics.pace, 360e6, 1e6);
   run(10ms, 7, {.capacity = 1'000'000'000, .is_far_behind = 1});
+  EXPECT_NEAR(statistics.pace, 360e6, 1e6);
+  run(50ms, 7, {.is_far_behind = 1}, 4 * kBatch);  // In an overload they share it with the writers.
   EXPECT_NEAR(statistics.pace, 444e6, 1e6);
 }
 
@@ -241,6 +296,24 @@ TEST_F(Flow, ThreeStandbysAreManyAmongAnyNumberOfReplicas) {
   control.on_report(3, late(20'000'000));
   run(1ms);
   EXPECT_NEAR(statistics.pace, 0.9 * 20e6, 1);
+}
+
+TEST_F(Flow, TwoPlainReplicasAreManyOnlyIfThereIsNoOther) {
+  for (const auto& [replicas, slow] : {std::pair{1, 1}, {2, 1}, {3, 2}}) {
+    control.set_plain_replicas(replicas);
+    EXPECT_DOUBLE_EQ(run(10ms, slow, late(20'000'000)), 200e6) << replicas;
+  }
+  control.set_plain_replicas(2);
+  run(10ms, 2, late(20'000'000));
+  EXPECT_NEAR(statistics.pace, 0.85 * 20e6, 1);
+}
+
+TEST_F(Flow, AnInheritedPaceHoldsAtOnceAndRisesIfNoFollowerNeedsIt) {
+  control.inherit(now, 20'000'000);
+  EXPECT_EQ(statistics.pace, 20'000'000U);
+  EXPECT_LT(run(1ms), 30e6);
+  run(10ms);
+  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
 }
 
 TEST_F(Flow, AThousandTakeTurnsAndStillATenthOfThemIsTolerated) {

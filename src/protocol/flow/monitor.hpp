@@ -54,6 +54,7 @@ class Monitor {
     Position before;      // What was applied as the turn began.
     Position applied;
     bool is_far_behind = false;
+    bool is_serving = true;
   };
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
@@ -87,6 +88,7 @@ class Monitor {
   freshness::Stamp advised_;
   Path path_;
   bool has_time_ = false, is_link_narrow_ = false, is_loading_ = false;
+  bool is_returning_ = false, is_serving_ = false;  // As in Report and State.
   Meter work_;
   Backlog backlog_;
 

@@ -22,6 +22,9 @@ namespace tidecast::flow {
 //
 // An urgent wait cuts the pace more steeply. That only ever lowers it, and ends well above the aim.
 //
+// A follower that returns from a pause or a catch-up gains on any load under its capacity. So until there is
+// an overload, its least share is kHeldShare.
+//
 // The tolerated few are passed over, slowly if they are outliers, and at once if they are fetching what they
 // missed. If an overload leaves one of those no time to gain, Room lowers the pace.
 //
@@ -40,10 +43,17 @@ class Pace {
 
   void on_written(Instant now, std::uint64_t bytes);
   // A writer has had to wait for it.
-  void on_reached(Instant now) { last_reached_ = now; }
+  void on_reached(Instant now) {
+    last_reached_ = now;
+    has_held_writer_ = true;
+  }
+  bool is_overload() const { return room_.is_overload(); }
+  // By a writer or a repair.
   bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
 
-  bool allows_repair(Instant now);
+  bool allows_repair(Instant now) const { return !rate_ || repairs_.allows(now); }
+  // The pace then rises as it does for a writer, but that makes no overload.
+  void on_repair_held(Instant now) { last_reached_ = now; }
   // Repairs may take kRepairShare of the time from writers.
   void on_repaired(Instant now, Duration time);
 
@@ -70,6 +80,7 @@ class Pace {
   const Timing timing_;
   std::optional<double> rate_, link_;
   bool many_report_ = false;
+  bool has_held_writer_ = false;         // In this round.
   double common_capacity_ = kBoundless;  // When they last did.
   Budget budget_, repairs_;
   Instant last_reached_{}, last_set_{};

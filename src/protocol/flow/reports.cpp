@@ -20,9 +20,11 @@ Summary& Reports::end_round(std::size_t plain_replicas, int rounds_in_cycle) {
   summary_.loads.clear();
   summary_.laggards.clear();
   gaps_.clear();
+  std::size_t returning = 0;
   for (auto& [node, age, report] : entries_) {
     // A few standbys are better off with donors.
     summary_.behind[node] = report.is_far_behind != 0 && node >= kVoters;
+    returning += report.is_returning != 0 && node >= kVoters;
     if (report.capacity > 0) {
       Load& load = summary_.loads.emplace_back(Load::of(node, report));
       if (age >= kRoundsHeld) load.wait = {};  // The pace has drained an older backlog.
@@ -31,6 +33,7 @@ Summary& Reports::end_round(std::size_t plain_replicas, int rounds_in_cycle) {
     if (age++ < rounds_in_cycle) gaps_.emplace_back(report.gap_ns);
   }
   summary_.many_are_behind = summary_.behind.count() > few;
+  summary_.many_are_returning = returning > few;
   // One that a crowd left behind could not gain once the others serve, if writers then take all that they
   // can.
   for (Load& load : summary_.loads) load.is_far_behind &= !summary_.many_are_behind;

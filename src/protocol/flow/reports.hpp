@@ -16,10 +16,15 @@ struct Load {
   Duration wait;
   bool is_far_behind;
   double link;  // Likewise. Zero unless it has been full.
+  bool is_returning;
 
   static Load of(NodeId node, const Report& report) {
-    return {node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0,
-            1e3 * report.link_kb};
+    return {node,
+            static_cast<double>(report.capacity),
+            report.wait_us * 1us,
+            report.is_far_behind != 0,
+            1e3 * report.link_kb,
+            report.is_returning != 0};
   }
 };
 
@@ -33,7 +38,7 @@ struct Summary {
   std::vector<Load> loads;
   std::vector<Laggard> laggards;
   std::bitset<kMaxNodes> behind;  // The plain replicas that are far behind.
-  bool many_are_behind = false;
+  bool many_are_behind = false, many_are_returning = false;
   Duration gap{};  // That many asked for in the last cycle.
 };
 

@@ -26,7 +26,17 @@ class Beacons : public testing::Test {
     const auto count = static_cast<std::uint16_t>(number - (voter == 0 ? unsent : 0));
     return {.epoch = {1}, .number = number, .primary = 0, .count = count};
   }
-  void try_size(std::uint16_t mtu) { listener.on_beacon(0, {.epoch = {1}, .primary = 0, .trial_mtu = mtu}); }
+  void try_size(std::uint16_t mtu, Epoch epoch = {1}) {
+    listener.on_beacon(0, {.epoch = epoch, .primary = 0, .trial_mtu = mtu});
+  }
+  // Until the listener has no doubt of that size.
+  void settle_on(std::uint16_t mtu) {
+    for (unsigned beacon = 0; beacon <= kBeaconsToClear / kVoters; beacon++) {
+      try_size(mtu);
+      tick(0, 0);
+    }
+    try_size(mtu);
+  }
 
   Random random{1};
   Listener listener{kVoters};
@@ -106,12 +116,33 @@ TEST(TrialCommits, EachNeedsTwoVotersEchoesInTime) {
 TEST_F(Beacons, ASizeThatStopsArrivingIsForgotten) {
   tick(0, 0);
   EXPECT_EQ(listener.hearing().mtu, 0U);
-  try_size(9000);
+  settle_on(9000);
   for (unsigned beacon = 0; beacon <= kTrialMemory; beacon++) {
     EXPECT_EQ(listener.hearing().mtu, 9000U);
     try_size(1500);
     tick(0, 0);
   }
+  EXPECT_EQ(listener.hearing().mtu, 1500U);
+}
+
+TEST_F(Beacons, LossThatBeginsWithTheFirstTrialsNamesNoSmallerSize) {
+  settle_on(9000);
+  try_size(1500, Epoch{2});
+  for (unsigned beacon = 1; beacon < kTrialMemory; beacon++) {
+    EXPECT_EQ(listener.hearing().mtu, 0U);
+    tick(0.3, 0.3);
+  }
+}
+
+TEST_F(Beacons, NorDoesLossAtANodeThatHasJustStarted) {
+  try_size(1500);
+  tick(0, 0);
+  EXPECT_EQ(listener.hearing().mtu, 0U);
+}
+
+TEST_F(Beacons, ANarrowPathIsNamedToTheNextPrimaryAtOnce) {
+  settle_on(1500);
+  try_size(1500, Epoch{2});
   EXPECT_EQ(listener.hearing().mtu, 1500U);
 }
 

@@ -21,6 +21,7 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
   const std::uint64_t due = beacon.number > last ? beacon.number - last : 1;
   const auto lost = static_cast<double>(std::clamp<std::uint64_t>(counted, 1, due) - 1);
   since_any_loss_ = lost > 0 && last != 0 ? 0 : since_any_loss_ + 1;
+  since_first_trial_ += !trials_.empty();
   // Each beacon speaks for its sender, unless the other's comes too. One that was never sent says nothing
   // of the link.
   const double for_sender = (1 - kMargin * lost) / kLostBeacons;
@@ -42,10 +43,12 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
 }
 
 void Listener::follow(NodeId primary) {
+  if (const std::uint32_t mtu = hearing().mtu) last_mtu_ = mtu;
   primary_ = primary;
   for (Voter& voter : voters_) voter = {voter.number, voter.count};
   beacons_ = beacons_at_loss_ = beacons_at_probe_ = unanswered_ = 0;
   trials_.clear();
+  since_first_trial_ = 0;
 }
 
 Hearing Listener::hearing() const {
@@ -62,10 +65,19 @@ Hearing Listener::hearing() const {
                       << voter;
     hearing.worse |= is_worse << voter;
   }
-  // On a lossy link the first few trials say nothing, and one node's word shrinks every node's frames.
-  const bool is_too_soon = beacons_ < kTrialMemory && since_any_loss_ < kBeaconsToClear;
-  if (!trials_.empty() && !is_too_soon) hearing.mtu = trials_.rbegin()->first;
+  hearing.mtu = largest_size();
   return hearing;
+}
+
+// On a lossy link the first few trials say nothing, and one node's word shrinks every node's frames. Loss may
+// have begun with those very trials. So unless they bear out the last primary's, the beacons after them must
+// show that there is none.
+std::uint32_t Listener::largest_size() const {
+  if (trials_.empty()) return 0;
+  const std::uint32_t largest = trials_.rbegin()->first;
+  const std::uint64_t calm =
+      largest < last_mtu_ ? std::min(since_any_loss_, since_first_trial_) : since_any_loss_;
+  return beacons_ < kTrialMemory && calm < kBeaconsToClear ? 0 : largest;
 }
 
 }  // namespace tidecast::health

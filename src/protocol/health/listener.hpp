@@ -33,6 +33,7 @@ class Listener {
   };
 
   void follow(NodeId primary);
+  std::uint32_t largest_size() const;
 
   const NodeId node_;
   Epoch epoch_;
@@ -44,6 +45,8 @@ class Listener {
   std::uint64_t beacons_at_loss_ = 0, beacons_at_probe_ = 0, unanswered_ = 0;
   std::uint64_t others_since_primary_ = 0;          // Beacons.
   std::uint64_t since_any_loss_ = kBeaconsToClear;  // The same, of any voter.
+  std::uint64_t since_first_trial_ = 0;             // Likewise.
+  std::uint32_t last_mtu_ = UINT32_MAX;             // That it named to an earlier primary.
 };
 
 }  // namespace tidecast::health

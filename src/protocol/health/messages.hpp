@@ -46,6 +46,7 @@ struct Beacon {
   Plea plea;
   // Since the last retirement that `newest` shows for each seat. Zero if that is not known.
   std::array<std::int64_t, kVoters> retired_ns_ago{};
+  std::uint64_t pace = 0;  // From the primary: in bytes of log a second, if it has one.
 };
 
 // A voter's immediate answer to another's beacon.

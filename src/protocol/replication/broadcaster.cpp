@@ -86,7 +86,7 @@ int Broadcaster::send_parity(Instant now) {
     parity_body_.clear();
     for (const Bytes part : {bytes_of(cover), sum}) append(parity_body_, part);
     transmit(now, kEveryone, frame::Kind::parity, sent_, parity_body_);
-    flow_.on_repaired(now, sum.size(), flow::Repair::broadcast);
+    flow_.on_repaired(now, sum.size(), flow::Repair::parity);
     context_.counters.parity_frames++;
     frames++;
   }

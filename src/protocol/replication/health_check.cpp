@@ -22,7 +22,13 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
   if (beacon.is_copy) return;
   context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
-  if (beacon.primary == sender) wait_.inherit(beacon.epoch, beacon.wait);
+  if (beacon.primary != sender) return;
+  wait_.inherit(beacon.epoch, beacon.wait);
+  note_pace(beacon);
+}
+
+void HealthCheck::note_pace(const health::Beacon& primarys) {
+  if (primarys.epoch >= last_pace_.first) last_pace_ = {primarys.epoch, primarys.pace};
 }
 
 void HealthCheck::on_take_over(Epoch epoch, std::uint16_t wait) {
@@ -94,7 +100,8 @@ health::Beacon HealthCheck::make_beacon(Instant now, const Role& role, const Cen
           .clients = context_.settings.clients,
           .access = own_access(),
           .plea = pleas_left_ > 0 && plea_epoch_ == role.epoch ? plea_ : health::Plea{},
-          .retired_ns_ago = context_.succession.retired_ns_ago()};
+          .retired_ns_ago = context_.succession.retired_ns_ago(),
+          .pace = context_.counters.flow.pace};
 }
 
 void HealthCheck::send_copy(NodeId to, health::Beacon beacon, Bytes tail) {
@@ -127,6 +134,7 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   if (!role.primary && beacon.primary < kVoters && ++unechoed_[beacon.primary] > health::kUnechoedBeacons)
     send_copy(beacon.primary, beacon);
   if (!role.primary) return;
+  note_pace(beacon);
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
   fit_frames(now, *role.primary);
   hear_pleas(now, *role.primary);

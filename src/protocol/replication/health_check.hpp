@@ -56,6 +56,8 @@ class HealthCheck {
   // Before a new primary's first frame, so that the probes which answer it know the size.
   void begin_reign(Epoch epoch);
 
+  // What the last primary held its writers to, in bytes a second. Zero if it had no pace.
+  std::uint64_t last_pace() const { return last_pace_.second; }
   Instant last_beacon(NodeId voter) const { return voters_[voter].when; }
   const health::Beacon& beacon_of(NodeId voter) const { return voters_[voter].beacon; }
   health::Hearing hearing() const { return listener_.hearing(); }
@@ -85,6 +87,7 @@ class HealthCheck {
   std::size_t own_mtu() const {
     return std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
   }
+  void note_pace(const health::Beacon& primarys);
   void try_sizes();
   void fit_frames(Instant now, Primary& primary);
   void hear_pleas(Instant now, Primary& primary);
@@ -108,6 +111,7 @@ class HealthCheck {
   std::uint16_t beacons_sent_ = 0;
   health::HandoverWait wait_{context_.timers().beacon()};
   Epoch handed_;  // The last that it was called to lead.
+  std::pair<Epoch, std::uint64_t> last_pace_;
 
   health::Plea plea_;
   Epoch plea_epoch_;

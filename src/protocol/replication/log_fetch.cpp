@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kMostRepaired = 2 << 20;
 // A transfer runs until only this much is missing, so that it does not stop and start.
 constexpr std::uint64_t kLeftToNacks = 128 << 10;
+// One of a crowd gives up a transfer once it is past the first of this many parts of the primary's buffer.
+constexpr std::uint64_t kBufferMargin = 4;
 // Standbys trim at different times, so one refusal does not mean that all lack the bytes.
 constexpr int kLogDonorsTried = 3;
 
@@ -50,7 +52,10 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     cover<"catch-up: a transfer reaches the frames that were kept">();
     enter(State::far, now);
   }
-  if (can_nack && backlog.many_are_behind) {
+  // Writers go on meanwhile. So at the very start of the buffer, repairs would be too late each time.
+  const Position safely_held =
+      backlog.oldest + (std::max(backlog.gaps.known(), backlog.oldest) - backlog.oldest) / kBufferMargin;
+  if (can_nack && backlog.many_are_behind && (!is_fetching || backlog.gaps.contiguous() >= safely_held)) {
     if (state_ == State::fetching) enter(State::far, now);
     donor_.on_needless();
     return Source::nacks;
