@@ -18,4 +18,4 @@ The voter reserves that room in a file without a name. It counts the room as fre
 
 ## What it leaves
 
-A table can outgrow the room once the disk is full. A program that keeps writing can also take what a replaced checkpoint frees, in the 20 ms before it is held again.
+A table can outgrow the room once the disk is full. A program that keeps writing can also take what a replaced checkpoint frees, in the 20 ms before it is held again. Those losses add up until no room is left ([K1182](bugs/K1182-a-busy-writer-takes-the-held-room.md)).
