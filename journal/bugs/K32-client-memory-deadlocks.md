@@ -44,3 +44,6 @@ A request over 64 KiB is copied as its buffer doubles, up to four times. Every r
 - With grants alone, 1,000 stalled requests held a write for over 60 s, which was worse than before. Those in the line look innocent, and each eviction exposed only as many as there were grants.
 - Taking a grant back as soon as its socket ran dry gave 40 s. Every holder lost it at the first pause of TCP's window, so all grew in step, and all stayed in the line.
 - Closing a holder that is silent for 40 ms, only after an eviction and until there is room, gave 1.6 s. Applied to every holder of memory, it closed an idle transaction before a read of 64 MiB, so it is only for grants.
+- [A patch](../../experiments/grow-waiting-sockets.patch) grows the socket's buffer of a request that waits, through `SO_RCVLOWAT`, so that up to 512 KiB can arrive and pass the line. It passes the marked test, but does nothing for transactions or large replies.
+  Under the address sanitizer, `Overload.OfManyClausesClosesNoConnection` then closed honest connections in four runs of four, against none of three without it. Why was not traced. It also rests on the kernel's tuning: a mark of the request's size was too little, and twice that was enough.
+  Left to try: do this only for a request that lacks one large word, or give each user a budget.
