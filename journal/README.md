@@ -34,6 +34,7 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [sending-thread.md](sending-thread.md) | What limits the write rate at an MTU of 1,500, and what does a thread for the sends gain? |
 | [hops-of-a-write.md](hops-of-a-write.md) | Where does a write's time go between its client and a replica, and where does a follower's? |
 | [spacing-confirmations.md](spacing-confirmations.md) | Why did a standby cost more than a plain replica, and why did one pace law hold less at 64 replicas? |
+| [catch-up-beside-writers.md](catch-up-beside-writers.md) | How does a replica catch up without slowing the writers, and what must give in an overload? |
 | [room-to-catch-up.md](room-to-catch-up.md) | How much must writers leave to a replica that catches up during an overload? |
 | [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? **Superseded in part:** `write_gap` is replaced by [flow control](flow-control.md). |
 | [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? **Superseded in part:** Its fixed gaps between frames are replaced by [flow control](flow-control.md). |
