@@ -139,3 +139,16 @@ In six of those seven, the rate was below the floor before any replica was pause
 The test is unchanged, and now runs with `test_lag.py` while no other labs do.
 
 `outrun` now waits until each voter answers `GONE`, and two tests hold the port that they give an archiver. The consumers in the test of a misfit's feed could pass on errors alone, and now at least one must get every write.
+
+## Failures on an overloaded host, before 0.8.0
+
+Each of these failed once, on a host with several times more work than cores. The demo's failure was [K1120](bugs/K1120-saturated-cores-serve-nothing.md), and that of two sites under the thread sanitizer was probably [K1121](bugs/K1121-the-labs-link-falls-behind.md).
+
+| Test | What is known |
+|---|---|
+| `test_labs_on_three_machines_form_one_cluster` | It counts all bytes on each link, and its 20 writes took 17 s, at two programs each. Heartbeats and confirmations come to about one more copy in that time. One program now sends them all, and the assertion is unchanged. |
+| `test_a_replica_names_the_primary…` | It left no message. It expected `BEHIND`, but a replica that has stalled for the bound rightly says `STALE`, and one in a loop of it refused for 123 ms. It now asks again after `STALE`, and after nothing else. |
+| `Commands.ATruncatedListOfNames…` | Under the address sanitizer it needs about 2 s of a core, and its client waits 20 s. Fourteen copies on one busy core all timed out. It is unchanged. |
+| The benchmark on three machines, with no write in its second | Its log shows a second between one login and the next, so the host stalled for as long as it measures. It is unchanged. |
+| A full window behind slow disks | The window fills only if the benchmark can send 8,192 writes during a sync of 100 ms. That is a guess, and it is unchanged. |
+| A torture run with one primary, an archiver and a stopped voter, and a reset while keys were rotated | None came again, in 9, 6 and 6 runs beside other labs. |

@@ -4,6 +4,7 @@ import subprocess
 import pytest
 import redis
 
+from harness import eventually
 from resp_client import ReplyError, encode, int64
 
 
@@ -63,7 +64,13 @@ def test_once_repeats_its_outcome_across_a_handover(lab):
 def test_a_replica_names_the_primary_and_refuses_numbers_it_lacks(lab):
     replica = lab.client(5, patience=0.2)
     assert refusal(replica, "PUT", "k", "v") == f"NOTPRIMARY {lab.address(lab.primary())}"
-    assert refusal(replica, "READAFTER", 2**52, "k").startswith("BEHIND")
+
+    def refusal_while_fresh():
+        """A host that stalls for the bound rightly makes it stale."""
+        text = refusal(replica, "READAFTER", 2**52, "k")
+        return not text.startswith("STALE") and text
+
+    assert eventually(refusal_while_fresh).startswith("BEHIND")
     lab.run("partition", 5)
     replies = replica.pipeline([("READAFTER", 2**52, "k")] * 200)
     assert {reply.code for reply in replies} <= {"BEHIND", "STALE"}

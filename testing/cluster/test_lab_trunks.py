@@ -107,8 +107,10 @@ def test_labs_on_three_machines_form_one_cluster(start_labs):
 
     before = bytes_sent()
     value = "x" * 100_000
-    for number in range(20):
-        sequence, = first.call(0, "PUT", number, value)
+    # With one program, since heartbeats and confirmations count too, and in 15 s would pass for a copy.
+    writes = "".join(f"PUT {number} {value}\n" for number in range(20))
+    port = first.lab.node(0)["port"]
+    sequence = run(*first.enter, "redis-cli", "-p", port, input=writes).stdout.split()[-1]
     eventually(lambda: last.call(6, "READAFTER", sequence, 19) == [sequence, value])
     copies = [(later - earlier) // (20 * len(value)) for earlier, later in zip(before, bytes_sent())]
     assert copies == [1, 1, 0, 0], "each frame crosses each link once, and never comes back"

@@ -111,15 +111,22 @@ void FarLink::accept_until(const std::stop_token& stop) {
   std::array<pollfd, kVoters + 1> watched{};
   for (int voter = 0; voter < kVoters; ++voter) watched[voter] = {listeners_[voter].get(), POLLIN};
   watched.back() = {stop_bell_.fd(), POLLIN};
+  act_as_hardware();
+  // Asked again after each pause, since the other lab may have been made again. Asking for each call could
+  // take so long that the callers behind it gave up, and called again.
+  std::vector<NodeState> partners;
   while (!stop.stop_requested()) {
-    if (poll(watched.data(), watched.size(), -1) <= 0) continue;
+    if (poll(watched.data(), watched.size(), partners.empty() ? -1 : 0) <= 0) {
+      partners.clear();
+      continue;
+    }
     calls_.remove_if([](const Call& call) { return call.has_ended(); });
     for (int voter = 0; voter < kVoters; ++voter) {
       if (watched[voter].revents == 0) continue;
       Fd node(accept4(listeners_[voter].get(), nullptr, nullptr, SOCK_CLOEXEC));
       try {
-        // Asked each time, since the other lab may have been made again.
-        const NodeState far = Lab(partner_).state().nodes.at(voter);
+        if (partners.empty()) partners = Lab(partner_).state().nodes;
+        const NodeState& far = partners.at(voter);
         calls_.emplace_back(std::move(node),
                             connect_to(Address::parse(fmt::format("{}:{}", far.host, far.port)), 1s));
       } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the node sees its connection closed.

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/start_thread.hpp"
 #include "lab/namespaces.hpp"
+#include "lab/process.hpp"
 
 namespace tidecast::lab {
 namespace {
@@ -41,6 +42,7 @@ LongWire::LongWire(std::array<int, 2> networks, Duration one_way, std::span<cons
       thread_(start_thread("long-wire", cores, [this](const std::stop_token& stop) { carry(stop); })) {}
 
 void LongWire::carry(const std::stop_token& stop) {
+  act_as_hardware();
   stop_bell_.arm();
   const std::stop_callback wake(stop, [&] { stop_bell_.ring(); });
   while (!stop.stop_requested()) {

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -88,6 +89,8 @@ void run(std::vector<std::string> arguments, std::string_view input, int network
 }
 
 bool set_session_nice(int nice) { return bool(std::ofstream("/proc/self/autogroup") << nice << std::flush); }
+
+void act_as_hardware() { setpriority(PRIO_PROCESS, gettid(), PRIO_MIN); }
 
 void continue_in_session(int nice) {
   if (const int child = fork_child()) {

@@ -27,6 +27,9 @@ bool set_session_nice(int nice);
 // Returns in a child that has a session of its own at that priority. The caller, which has no other threads,
 // waits and exits as the child does.
 void continue_in_session(int nice);
+// For a thread that stands for part of a network, and sleeps while idle. It and the threads that it starts
+// then go before all nodes, or it would fall seconds behind them. Only root may do this.
+void act_as_hardware();
 
 // The path of `tidecast`, which lies beside the running program.
 std::string server_program();
