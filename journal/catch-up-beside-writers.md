@@ -15,7 +15,7 @@ All figures are from the simulator, on seed 1. In the first table, 12 plain repl
 | 80% | 1, for 300 ms | 33, now 0.1 | 1,285, now 1,439 |
 | 80% | 3, for 300 ms | 220, now 0.1 | 439, now 1,432 |
 | 80% | 12, for 300 ms | 239, now 0.2 | 381, now 1,471 |
-| 91% | 3, for 300 ms | 281, now 279 | 468, now 463 |
+| 91% | 3, for 300 ms | 281, now 273 | 468, now 515 |
 
 In an overload, writers keep 75 to 90% of their rate while one replica returns, and about half for a crowd, as before.
 

@@ -39,3 +39,6 @@ In an overload, writers get about three quarters of such a link. Many replicas t
 | Loss alone, with no sign of a queue | Random loss of 60% set a pace that starved the repairs: 71% refused, against 5%. |
 | The figure rises as fast as a deep queue's | The link collapsed again and again: 9% refused in a steady overload. |
 | Dropping a finding also takes a queue | A lower load has none, so a false finding stayed, in 2 seeds of 40. |
+| [A new primary starts at the lowest pace](../../experiments/slow-start.patch), which rises by a quarter in each round | The first half second still refused 45% of reads, against 52%. The pace passes the link long before half of the frames are lost. Six other scenarios failed, since it holds back loads that need no pace. |
+
+A sender learns a link's rate only by passing it, or by being told. A shallow queue shows nothing before it drops frames, and a policer's drops look like a bad cable's. So what is left is a setting for the replicas' rate, or padding that fills the links before writers do. Neither was built. An interface's own speed is no default for it, since the narrow port is the replica's and not the primary's.

@@ -28,4 +28,8 @@ Those replicas refuse reads. They give no wrong answer.
 
 ## Tries and wrong guesses
 
-None.
+[Unicast parity and repairs while a few links are full](../../experiments/unicast-beside-full-links.patch) passes the marked test: the two healthy replicas refuse under 1% of reads, against 85%.
+It was not taken, because the primary then sends 1.2 parity frames for each new one to each lossy replica. That is 13 times the log for ten of them, and over 60 times for the brief's cluster. Nothing tells the primary what its own link carries, and overrunning that would stop every replica to spare two.
+The simulated primary's link has no limit in that scenario, so this is from the sum and not from a run.
+
+A second multicast group for parity and repairs would cost the primary nothing. But the frames are not IP, so a switch floods them to every port unless it is configured for that group. It was not built.

@@ -24,6 +24,7 @@ It also goes on reporting its backlog as one of a crowd, since the pace covers r
 ## Test
 
 Both cases of `CrowdBehindNarrowLinks` fail without the fix, and pass on seeds 1 to 16.
+`ThreePausedBehindNarrowLinks.ReturnFromAnOverloadAsSoonAsOneDoes` is expected to fail: they serve after 8.5 s, where one does within 6.
 
 ## Cost
 
@@ -38,3 +39,8 @@ The first version used the table's speed, which a restarted replica does not kno
 Reporting the backlog in a crowd gained nothing in the lab, where the times were 10 to 18 s without it. It stays, because such a crowd could get room before it counted as one.
 
 Voters were left as they are. Three that have no table commit nothing, and fewer are passed over.
+
+What is left has a floor. While three of four replicas are paused, nothing holds the writers back, and they wrote 62 MB in 2 s. A link of 10 MB/s needs 6.2 s for that log, or the table's size over its rate for a snapshot.
+
+[A snapshot for a crowd that lacks more than its table](../../experiments/snapshots-for-a-crowd.patch) passes the marked test, and the other crowds' scenarios. It was not taken, since the simulated table holds one key, which makes any snapshot free.
+A table of the brief's size would never meet its condition, and [in a lab](../returning-replica.md#what-was-tried) the same rule took 16.8 s against 2.8. Limiting it to narrow links, and timing that in a lab with a table of 16 MB, is left to try.
