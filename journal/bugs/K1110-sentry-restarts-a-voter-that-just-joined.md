@@ -1,6 +1,6 @@
 # K1110: a sentry asks to restart a voter that has just joined
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,11 +16,12 @@ The sentry takes an empty list of voters to mean that its own has never joined, 
 
 ## Fix
 
-Left to try: tell the sentry before the voter may join.
+The node's thread writes the cluster's id and the voters' addresses into the page that it shares with its sentry, before it acts on the frame that brings them. There are two copies, since it may freeze while it writes one.
+The sentry gets the keys before the node's first turn.
 
 ## Test
 
-None yet.
+`test_a_voter_that_freezes_as_soon_as_it_has_joined_keeps_a_seat_that_is_needed` fails without the fix.
 
 ## Cost
 
@@ -28,4 +29,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+A mere flag in that page would leave the sentry with nobody to ask, so a voter that froze just then would never be restarted.

@@ -20,7 +20,7 @@ The note of a kept table holds the last proven hash, and the next start goes on 
 
 ## Test
 
-`Directed.ACleanRestartDoesNotMakeAWrongHashAProvenOne` fails without the fix. The primary's part was found by reading, and has no test of its own.
+`Directed.ACleanRestartDoesNotMakeAWrongHashAProvenOne` fails without the fix. So does `NorDoesAReignInWhichNoStandbyAgreed`, for the primary's part.
 
 ## Cost
 

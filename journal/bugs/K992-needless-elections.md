@@ -12,11 +12,11 @@ A model that reviewed the code and the journal of release 0.7.0.
 
 ## Cause
 
-It is not known, since none was traced.
+[Traces](../tracing-stalls.md) found that a node thread could sleep for over 4 ms on a lock of the disk's threads, and that kernel workers can take its core for as long. Neither is proven to be the cause of the benchmarks' cases.
 
 ## Fix
 
-Left to try: keep a ring of each voter's last turns, and dump it at every election. Death notices cover crashes, so the silence that starts an election could also grow after a needless one.
+That lock is gone ([K1141](K1141-node-waits-for-the-disk-s-threads.md)), and stray threads keep off the node's core ([K1142](K1142-threads-off-their-cores.md)). Left to try: repeat the benchmarks on a quiet host, under `perf record --switch-events`.
 
 ## Test
 
@@ -28,4 +28,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+The voters' own turns were not recorded, since `perf` shows more.

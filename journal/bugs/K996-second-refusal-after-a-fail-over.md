@@ -12,11 +12,11 @@ On calm hosts, [single fail-overs](../figures-0.7.0.md#fail-overs) took 55, 72 a
 
 ## Cause
 
-It is not known. The like timing suggests the old primary's exit or return.
+[Traces](../tracing-stalls.md) found that a node thread could sleep for over 4 ms on a lock of the disk's threads, and that kernel workers can take its core for as long. Neither is proven to be the cause of the benchmarks' cases.
 
 ## Fix
 
-Left to try: trace a fail-over in which the old primary is not started again, and one in which it is.
+That lock is gone ([K1141](K1141-node-waits-for-the-disk-s-threads.md)), and stray threads keep off the node's core ([K1142](K1142-threads-off-their-cores.md)). Left to try: repeat the benchmarks on a quiet host, under `perf record --switch-events`.
 
 ## Test
 
@@ -28,4 +28,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+The old primary's exit was not seen to take a voter's core.

@@ -31,9 +31,14 @@ def as_the_unit_runs_it():
             "--pdeathsig=KILL"]
 
 
+def threads_of(pid, name):
+    threads = run("ps", "-L", "-o", "tid=,comm=", pid).stdout.splitlines()
+    return [int(thread.split()[0]) for thread in threads if thread.split(maxsplit=1)[1] == name]
+
+
 @contextmanager
 def stuck(pid):
-    """Stops the process's first thread, which is the node's, and no other."""
+    """Stops one thread, and no other. That with the process's own id is the node's."""
     seize, interrupt, detach = 0x4206, 0x4207, 17
     assert LIBC.ptrace(seize, pid, None, None) == LIBC.ptrace(interrupt, pid, None, None) == 0
     os.waitpid(pid, 0)

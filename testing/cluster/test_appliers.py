@@ -1,6 +1,8 @@
 """Nodes that apply writes on several threads, beside nodes that do not."""
 import json
+import os
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -67,3 +69,23 @@ def test_no_promise_breaks_under_faults(start_lab, rounds):
     report = lab.run("torture", "--seconds", 8, "--seed", 6, "--writes", 15000, "--only", *rounds,
                      timeout=300)
     assert "Every promise held" in report.stdout
+
+
+def test_threads_keep_off_the_node_s_core(start_lab):
+    own, background = min(os.sched_getaffinity(0)), max(os.sched_getaffinity(0))
+    places = ["background_cores", "clients.cores", "catchup.cores", "storage.cores"]
+    lab = start_lab(4, settings={"3:core": own, **{f"3:{place}": [background] for place in places}})
+    pid = lab.node(3)["pid"]
+
+    def strays():
+        found = []
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):  # It has ended.
+                if int(task.name) != pid and os.sched_getaffinity(int(task.name)) != {background}:
+                    found.append((task / "comm").read_text())
+        return found
+
+    assert not strays()
+    Path(lab.node(3)["table"]).unlink()
+    eventually(lambda: "has been made again from memory" in lab.log(3))
+    assert not strays()

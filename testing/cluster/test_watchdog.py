@@ -8,12 +8,13 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from cluster import STEADY, always
-from deployed import stuck
+from deployed import stuck, threads_of
 from harness import NEEDS_ROOT, comes_true, eventually, open_bug, run
 
 pytestmark = NEEDS_ROOT
@@ -67,6 +68,17 @@ def children_of(pid):
 def sentry_of(pid):
     [sentry] = children_of(pid)
     return sentry
+
+
+@contextmanager
+def held_asleep(thread):
+    """Stops a steward between two ticks, where it holds no lock."""
+    sigtimedwait = "128"
+    while True:
+        with stuck(thread):
+            if Path(f"/proc/{thread}/syscall").read_text().split()[0] == sigtimedwait:
+                yield
+                return
 
 
 def replace_sentry(lab, voter):
@@ -128,6 +140,25 @@ def test_a_frozen_voter_is_restarted_only_while_the_others_serve(manager, start_
     lab.run("resume", "1")
     eventually(lambda: manager.is_asked_to_restart(pids[2]) and manager.is_asked_to_restart(pids[3]), 20)
     assert not any(manager.is_asked_to_restart(pids[node]) for node in (0, 1, 4))
+
+
+def test_a_voter_that_freezes_as_soon_as_it_has_joined_keeps_a_seat_that_is_needed(manager, start_lab):
+    lab = start_lab(4, settings={"timers.transfer_idle": "300ms"}, env=manager.environment)
+    for voter in (3, 4):
+        lab.run("kill", voter)
+        lab.run("start", voter, env=manager.environment)
+        pids = [lab.node(node)["pid"] for node in (voter, 1, 2)]
+        # That thread may never have had the time to say that this voter has joined.
+        with held_asleep(eventually(lambda: threads_of(pids[0], "steward"))[0]):
+            eventually(lambda: lab.info(voter)["serving"])
+            for pid in reversed(pids):
+                os.kill(pid, signal.SIGSTOP)
+            always(lambda: not manager.is_asked_to_restart(pids[0]), 2 * WATCHDOG_SECONDS)
+            os.kill(pids[1], signal.SIGCONT)
+            eventually(lambda: manager.is_asked_to_restart(pids[0]), 20)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        lab.run("wait", "all")
 
 
 def test_a_voter_s_sentry_ends_with_it(manager, start_lab):

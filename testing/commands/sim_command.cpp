@@ -108,6 +108,7 @@ const Command kSim("sim", "Run the protocol on simulated machines, under seeded 
                "Add a second site, and an operator who pairs, switches and promotes");
   app.add_flag("--crashes", options->sweep.fixed.has_crashes,
                "Let half of the kills spare the sentry, which tells the other voters");
+  app.add_flag("--stalls", options->sweep.fixed.has_stalls, "Stall applier and sequencer threads");
   app.add_option("--history", options->sweep.fixed.history_length, "How many epochs a history holds")
       ->check(CLI::Range(std::size_t{3}, log::History::kMost))
       ->capture_default_str();

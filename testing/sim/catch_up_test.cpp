@@ -239,6 +239,21 @@ TEST_F(Directed, ACleanRestartDoesNotMakeAWrongHashAProvenOne) {
   trial->settle();
 }
 
+TEST_F(Directed, NorDoesAReignInWhichNoStandbyAgreed) {
+  start();
+  trial->stop_writing();
+  run(5);
+  const std::uint64_t right = process(1).table().hash();
+  stray(1);
+  process(0).hand_over(1);
+  while (!process(1).peer().is_primary() && world.now() < Instant{1s}) trial->run_for(scenario.latency);
+  ASSERT_TRUE(process(1).peer().is_primary());
+  while (process(1).peer().is_primary() && world.now() < Instant{1s}) trial->run_for(scenario.latency);
+  EXPECT_EQ(log(1).proven().value().hash, right);
+  trial->resume_writing();
+  trial->settle();
+}
+
 // An idle node's hash has agreed at its position already, and a primary goes on showing that one.
 TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd) {
   start();

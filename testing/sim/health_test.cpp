@@ -41,6 +41,16 @@ class Health : public Directed {
     }
     EXPECT_LT(waits.back() / 1ms, 2 * waits.front() / 1ms);
   }
+  // The primary ails, as its predecessor's link and clock recover. Returns how long it leads, in beacons.
+  std::int64_t reign_with(const std::function<void(NodeId)>& ail) {
+    const NodeId ailing = cluster().primary()->node;
+    const Instant began = world.now();
+    cluster().network.heal();
+    cluster().clock_faults.heal();
+    ail(ailing);
+    run_until([&] { return cluster().primary() && cluster().primary()->node != ailing; });
+    return (world.now() - began) / scenario.timers.beacon();
+  }
   void expect_no_handover() {
     run(300);
     EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::health_handovers), 0U);
@@ -136,8 +146,23 @@ TEST_F(Health, APrimaryThatHearsNoReplicaGivesWayAsSoonAfterSeveralHandovers) {
       [&](NodeId node) { impose(fault::Rule{.from = ~fault::voters(), .to = nodes({node}), .drop = 1}); });
 }
 
+TEST_F(Health, APrimaryWhoseClockDriftsGivesWayAsSoonAfterSeveralHandovers) {
+  start();
+  for (int count = 0; count < 5; count++) {
+    EXPECT_LT(reign_with([&](NodeId node) { cluster().clock_faults.drift(process(node), 50'000, kForEver); }),
+              3 * health::kLeastWaitBeacons / 2);
+  }
+}
+
 TEST_F(Health, APrimaryThatStillServesGivesWayAsSoonAfterSeveralHandovers) {
   expect_open_bug("K34", [&] { expect_no_longer_wait([&](NodeId node) { slow_disk(node); }); });
+}
+
+TEST_F(Health, HandoversForOneSymptomKeepNoPrimaryThatHasAnother) {
+  start();
+  for (int count = 0; count < 5; count++)
+    reign_with([&](NodeId node) { impose(fault::Rule{.to = nodes({node}), .delay = 1100us}); });
+  EXPECT_LT(reign_with([&](NodeId node) { slow_disk(node); }), 2 * health::kLeastWaitBeacons);
 }
 
 TEST_F(Health, TheWaitOutlivesAFailoverWhichIsCountedApart) {

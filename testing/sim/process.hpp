@@ -51,6 +51,10 @@ class Process final : public Port, public replication::Host {
 
   void wake(Instant time);
   void pause_until(Instant time);
+  // One of its applier or sequencer threads stops for so long, inside its work or between two pieces.
+  enum class Helper { applier, idle_applier, sequencer };
+  bool stall(Helper helper, Duration length);
+  void end_stall() { stall_.reset(); }
   // A turn is charged as it begins, so a lower slowdown also shortens what is left of this one.
   void set_slowdown(double slowdown);
   // Changes the table behind the protocol's back: through its methods, or in its memory.
@@ -81,6 +85,12 @@ class Process final : public Port, public replication::Host {
     Frame frame;
   };
 
+  struct Stall {
+    Helper helper;
+    Instant end;
+    writes::Latch::Stay stay;
+  };
+
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
   void flush() override {}
   void set_affiliation(const frame::Affiliation& own) override;
@@ -102,6 +112,7 @@ class Process final : public Port, public replication::Host {
   void save_snapshot(Bytes bytes) override;
   bool sync_snapshot() override;
   void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) override;
+  void hide_table() override { feed_.abort(); }
   void show_log(const LogStatus& status) override;
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
@@ -144,6 +155,8 @@ class Process final : public Port, public replication::Host {
   std::optional<Drive> drive_;
   std::optional<Fetch> log_fetch_, snapshot_fetch_;
   std::optional<replication::Peer> peer_;
+
+  std::optional<Stall> stall_;
 
   std::optional<log::Kept> kept_;
 

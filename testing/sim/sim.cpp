@@ -6,6 +6,7 @@
 
 #include "base/fd.hpp"
 #include "sim/pool.hpp"
+#include "sim/stalls.hpp"
 #include "sim/trial.hpp"
 #include "sim/two_sites.hpp"
 
@@ -50,6 +51,7 @@ Result simulate(std::uint64_t seed, const Fixed& fixed) {
       Trial trial(world, scenario);
       std::optional<Pool> pool;
       if (fixed.has_forgets) pool.emplace(trial.cluster);
+      if (fixed.has_stalls) plan_stalls(trial.cluster);
       trial.run_for(scenario.faults_end);
       trial.settle();
     }

@@ -24,6 +24,7 @@ struct Fixed {
   bool has_forgets = false;
   bool has_two_sites = false;
   bool has_crashes = false;
+  bool has_stalls = false;
 };
 
 // Draws a scenario, runs its faults, and then demands progress.

@@ -19,6 +19,8 @@ class Watcher {
   const Version& shown() const { return table_.publisher().has_allowed_more() ? *shown_ : *version_; }
 
   void on_loaded(const log::Point& point);
+  // The same table has come there by records that on_applied() has not seen.
+  void on_caught_up(const log::Point& point);
   void on_applied(Bytes records);
   // Until the next load, an entry may fail its check.
   // Its table has all that was applied by then, whatever any clock has done.

@@ -37,7 +37,10 @@ std::string how_to_save(const Survey& survey) {
 }
 
 std::string how_to_retire(const Survey& survey, const std::set<NodeId>& missing) {
-  if (obstacle_to_retiring(survey, missing)) return "";
+  // Such a node objects to any election by the rest, and a missing voter may have what they lack.
+  if (obstacle_to_retiring(survey, missing) ||
+      std::ranges::any_of(survey.nodes, &NodeStatus::holds_what_voters_lack))
+    return "";
   return fmt::format(
       " If that cannot be done, and no other voter's folder is an old copy, go on with `tidecast retire {} "
       "--server {}`.",

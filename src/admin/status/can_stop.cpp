@@ -81,17 +81,10 @@ bool may_have_last_copy(const Survey& survey, NodeId replica) {
   return own ? *own > voters : !has_majority_with_data(survey);
 }
 
-// By its last report, however old. One that serves has since found a primary with those records.
-bool holds_what_voters_lack(const NodeStatus& node) {
-  return node.state != State::serving && std::ranges::any_of(node.troubles, [](const std::string& trouble) {
-           return trouble.starts_with("it holds acknowledged records");
-         });
-}
-
 }  // namespace
 
 Verdict judge_stop(const Survey& first, const Survey& second, NodeId node, Duration between) {
-  if (const NodeStatus* own = second.find(node); own && holds_what_voters_lack(*own))
+  if (const NodeStatus* own = second.find(node); own && own->holds_what_voters_lack())
     return {
         false,
         fmt::format("Node {} holds acknowledged writes that the voters lack: see `tidecast status`.", node)};

@@ -87,6 +87,16 @@ TEST(Survey, NamesTheVotersThatAnElectionWaitsFor) {
   EXPECT_THAT(to_screen(survey_of(kAlone, 3, {{1, kJoining}})), HasSubstr("Start or reconnect: 3, 4."));
 }
 
+TEST(Survey, OffersNoRetirementWhileANodeObjects) {
+  constexpr std::string_view kWhole = "joined:0\r\nheld_epoch:2\r\nheld_seq:70\r\n";
+  Survey survey = survey_of(kAlone, 4, {{0, kWhole}, {1, kWhole}, {2, kWhole}, {3, kWhole}});
+  ASSERT_THAT(warnings(survey).front(), HasSubstr("tidecast retire"));
+  survey.nodes.push_back({.node = 5,
+                          .state = NodeStatus::State::refusing,
+                          .troubles = {"it holds acknowledged records that the voters lack"}});
+  EXPECT_THAT(warnings(survey).front(), testing::Not(HasSubstr("retire")));
+}
+
 TEST(Survey, OffersToRetireOnlyBesideThreeVotersWithData) {
   constexpr std::string_view kWhole = "joined:0\r\nheld_epoch:2\r\nheld_seq:70\r\n", kEmpty = "joined:0\r\n";
   const std::string newcomer = fmt::format("{}tenure:{}\r\n", kWhole, kNewcomer);

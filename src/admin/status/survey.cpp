@@ -119,6 +119,12 @@ bool NodeStatus::tells_what_it_holds() const {
   return state != State::unheard && std::ranges::count(troubles, "its thread is stuck") == 0;
 }
 
+bool NodeStatus::holds_what_voters_lack() const {
+  return state != State::serving && std::ranges::any_of(troubles, [](const std::string& trouble) {
+           return trouble.starts_with("it holds acknowledged records");
+         });
+}
+
 bool Survey::is_from_replaced_voter() const {
   return membership.find("this machine has been replaced") != std::string::npos;
 }

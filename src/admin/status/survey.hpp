@@ -48,6 +48,8 @@ struct NodeStatus {
 
   // It is heard, and is not stuck, in which case it would answer with an old report.
   bool tells_what_it_holds() const;
+  // By its last report, however old. One that serves has since found a primary with those records.
+  bool holds_what_voters_lack() const;
 };
 
 struct Survey {

@@ -221,6 +221,7 @@ void Custodian::finish_remaking() {
 void Custodian::set_trouble(const std::string& trouble, const std::string& obstacle) {
   std::unique_lock lock(mutex_);
   obstacle_ = obstacle;
+  has_trouble_ = !trouble.empty();
   if (std::exchange(trouble_, trouble) == trouble || trouble.empty()) return;
   lock.unlock();
   around_.options.warn(trouble);

@@ -25,6 +25,7 @@ class Custodian {
   std::shared_ptr<Parts> current() const;
   // Why the folder could not be recovered now. Empty if it could.
   std::string trouble() const;
+  bool has_trouble() const { return has_trouble_; }
   // The last look was refused, so the files may be as they were or not.
   bool is_blind() const { return is_blind_; }
   // Why the last try to make the folder again failed. Empty if it did not.
@@ -68,6 +69,7 @@ class Custodian {
   std::shared_ptr<Parts> blank_;
   log::Promise promise_;
   std::string trouble_, obstacle_;
+  std::atomic<bool> has_trouble_{false};
   std::jthread thread_;
 };
 

@@ -35,6 +35,8 @@ Folder open_folder(const std::filesystem::path& path) {
 }  // namespace
 
 struct Disk::State {
+  Statistics statistics_of(const Parts* shown) const;
+
   State(const Options& options, table::Table& table, log::Ring& ring, snapshot::Feed& feed,
         Doorbell& progressed)
       : around{options, ring, feed, progressed, totals},
@@ -230,19 +232,21 @@ std::unique_ptr<Disk::Cursor> Disk::read_from(const log::IsEarly& is_early, Posi
                                      wal::find_position(parts->contents->catalog, is_early, end));
 }
 
-Disk::Statistics Disk::statistics() const {
-  const auto parts = state_->custodian.current();
-  const Totals& totals = state_->totals;
-  if (!parts) return {.syncs = totals.syncs, .checkpoints = totals.checkpoints};
-  const auto log = parts->contents->catalog.summary();
+Disk::Statistics Disk::statistics() const { return state_->statistics_of(state_->custodian.current().get()); }
+
+Disk::Statistics Disk::glance() const { return state_->statistics_of(state_->parts.get()); }
+
+Disk::Statistics Disk::State::statistics_of(const Parts* shown) const {
+  if (!shown) return {.syncs = totals.syncs, .checkpoints = totals.checkpoints};
+  const wal::Catalog& log = shown->contents->catalog;
   return {.syncs = totals.syncs,
           .checkpoints = totals.checkpoints,
-          .log_bytes = log.file_bytes + parts->keeper.spare_bytes(),
-          .log_bound_bytes = parts->keeper.bound_bytes(),
-          .free_bytes = state_->custodian.free_bytes(),
-          .needed_bytes = parts->keeper.needed_bytes(),
-          .oldest = log.first,
-          .log_lasts = parts->keeper.log_lasts()};
+          .log_bytes = log.shown_file_bytes() + shown->keeper.spare_bytes(),
+          .log_bound_bytes = shown->keeper.bound_bytes(),
+          .free_bytes = custodian.free_bytes(),
+          .needed_bytes = shown->keeper.needed_bytes(),
+          .oldest = log.shown_first(),
+          .log_lasts = shown->keeper.log_lasts()};
 }
 
 std::uint64_t Disk::growth_bytes_beside(const std::filesystem::path& folder) const {
@@ -254,5 +258,7 @@ std::uint64_t Disk::growth_bytes_beside(const std::filesystem::path& folder) con
 }
 
 std::string Disk::trouble() const { return state_->custodian.trouble(); }
+
+bool Disk::has_trouble() const { return state_->custodian.has_trouble(); }
 
 }  // namespace tidecast::disk

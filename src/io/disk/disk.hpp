@@ -109,10 +109,14 @@ class Disk {
     bool is_filling() const { return free_bytes < needed_bytes; }
   };
   Statistics statistics() const;
+  // The same, for the node's thread alone. It takes no lock, which a thread without a core might hold.
+  Statistics glance() const;
   // How much more its files may need of the file system that holds `folder`.
   std::uint64_t growth_bytes_beside(const std::filesystem::path& folder) const;
   // Which file has gone, or why the folder cannot be made again. Empty if all is well.
   std::string trouble() const;
+  // It takes no lock.
+  bool has_trouble() const;
 
  private:
   struct State;

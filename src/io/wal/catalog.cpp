@@ -58,6 +58,13 @@ void Catalog::recount() {
   for (const Place& place : retained_) earlier_.add(place, false);
   for (const Place& place : places_ | std::views::reverse | std::views::drop(1))
     earlier_.add(place, place.segment.start >= checkpoint_);
+  show();
+}
+
+void Catalog::show() {
+  const Summary summary = summarize();
+  shown_file_bytes_.store(summary.file_bytes, std::memory_order_relaxed);
+  shown_first_.store(summary.first, std::memory_order_relaxed);
 }
 
 void Catalog::note_batch(const SegmentLabel& label, const BatchHeader& batch) {
@@ -73,12 +80,14 @@ void Catalog::note_batch(const SegmentLabel& label, const BatchHeader& batch) {
   written_.padded += batch.next_offset() - batch.offset;
   last.segment.used = batch.next_offset();
   if (!last.segment.previous && batch.size > 0) last.segment.previous = batch.previous;
+  show();
 }
 
 void Catalog::note_growth(const SegmentLabel& label) {
   const std::lock_guard lock(mutex_);
   if (!places_.empty() && places_.back().segment.number == label.number)
     places_.back().segment.size = label.size;
+  show();
 }
 
 void Catalog::note_checkpoint(const log::Point& checkpoint) {
@@ -168,6 +177,10 @@ bool Catalog::holds(std::uint64_t number) const {
 
 Catalog::Summary Catalog::summary() const {
   const std::lock_guard lock(mutex_);
+  return summarize();
+}
+
+Catalog::Summary Catalog::summarize() const {
   const Position end = places_.empty() ? checkpoint_ : places_.back().end;
   Summary summary{.start = end, .end = end, .checkpoint = checkpoint_, .first = checkpoint_sequence_.next()};
   if (const auto oldest = std::ranges::find_if(places_, holds_records); oldest != places_.end()) {

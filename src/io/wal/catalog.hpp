@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <list>
 #include <mutex>
@@ -47,6 +48,9 @@ class Catalog {
     std::uint64_t writes_since_checkpoint = 0;  // Roughly.
   };
   Summary summary() const;
+  // Two of those, for a thread that must not wait for one which has lost its core with the lock.
+  std::uint64_t shown_file_bytes() const { return shown_file_bytes_; }
+  Sequence shown_first() const { return shown_first_; }
   LogEnd end() const;
   // How many bytes of padding the newest `records` bytes of the log come with, as far as that is measured.
   std::uint64_t padding_of_newest(std::uint64_t records) const;
@@ -106,6 +110,8 @@ class Catalog {
     void add(const Place& place, bool is_since_checkpoint);
   };
   void recount();
+  Summary summarize() const;
+  void show();
   // Every segment, with none of the log from `end` on.
   std::deque<Place> cut_at(Position end) const;
 
@@ -113,7 +119,7 @@ class Catalog {
   mutable std::mutex mutex_;
   std::deque<Place> places_;    // Their ends never fall. One that a truncation voided ends before it starts.
   std::deque<Place> retained_;  // Of abandoned logs. They are like places_, and come before them.
-  Sizes earlier_;  // Of all those but the newest, so that summary() is quick enough for a node's thread.
+  Sizes earlier_;               // Of all those but the newest, so that each batch can show() a summary.
   std::vector<Segment> abandoned_;
   std::set<std::uint64_t> with_bad_blocks_;
   std::list<Pin> pins_;
@@ -122,6 +128,8 @@ class Catalog {
   Sequence checkpoint_sequence_;
   Sequence before_last_batch_;
   Written written_;
+  std::atomic<std::uint64_t> shown_file_bytes_;
+  std::atomic<Sequence> shown_first_;
 };
 
 }  // namespace tidecast::wal

@@ -270,9 +270,9 @@ TEST(HandoverWait, DoublesUpToItsCapAndDecays) {
   // Gives way after `healthy`, or as soon after that as it may. Returns the length of the reign.
   const auto reign = [&](Duration healthy) {
     const Instant began = now;
-    for (now += healthy; !wait.is_over(now);) now += kBeacon;
-    wait.inherit(epoch = epoch.next(), wait.for_successor(now));
-    wait.inherit(Epoch{1}, 0);  // A late beacon of an old primary.
+    for (now += healthy; !wait.is_over(now, 1U << kDisk);) now += kBeacon;
+    wait.inherit(epoch = epoch.next(), wait.for_successor(now, 1U << kDisk));
+    wait.inherit(Epoch{1}, {});  // A late beacon of an old primary.
     wait.lead(now, epoch);
     return now - began;
   };
@@ -285,6 +285,8 @@ TEST(HandoverWait, DoublesUpToItsCapAndDecays) {
   EXPECT_EQ(reign(0s), last);
   EXPECT_GT(last, 18s);
   EXPECT_LT(last, 19s);
+  EXPECT_TRUE(wait.is_over(now + 1200ms, 1U << kDisk | 1U << kLink));
+  EXPECT_FALSE(wait.is_over(now + 1000ms, 1U << kLink));
   reign(3min);
   EXPECT_LT(reign(0s), 1200ms);
 }

@@ -1,5 +1,6 @@
 #include "health/judge.hpp"
 
+#include <bit>
 #include <tuple>
 
 #include "health/constants.hpp"
@@ -36,12 +37,12 @@ std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<con
   std::optional<Verdict> verdict;
   const Standby* best = nullptr;
   for (const Standby& standby : standbys) {
-    const char* reason = advantage(now, self, standby);
-    if (!reason) continue;
+    const Symptoms symptoms = advantage(now, self, standby);
+    if (symptoms.none()) continue;
     // Voters refuse a candidate whose log is shorter than theirs.
     if (best && std::tie(best->handicap, standby.received) <= std::tie(standby.handicap, best->received))
       continue;
-    verdict = {standby.node, reason, is_cut_off(standby, self) || bad_clock_.is_enough()};
+    verdict = {standby.node, symptoms, is_cut_off(standby, self) || bad_clock_.is_enough()};
     best = &standby;
   }
   return verdict;
@@ -84,7 +85,7 @@ void Judge::weigh_clock(std::span<const Standby> standbys) {
   bad_clock_.add(is_outvoted_ ? kLate : -kLate);
 }
 
-const char* Judge::advantage(Instant now, const Self& self, const Standby& standby) const {
+Symptoms Judge::advantage(Instant now, const Self& self, const Standby& standby) const {
   const std::size_t backers = standby.beacon.backers;
   const Duration sync(standby.beacon.sync_ns), own_sync = self.syncs.lag(now);
   const bool has_worse_clock = standby.beacon.doubts_clock && !is_outvoted_ && !bad_clock_.is_enough();
@@ -92,17 +93,24 @@ const char* Judge::advantage(Instant now, const Self& self, const Standby& stand
   if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers || has_worse_clock ||
       standby.handicap > self.handicap || is_slower(sync, own_sync) ||
       misses_more(missed_share(standby), self.missed_share)) {
-    return nullptr;
+    return {};
   }
-  if (standby.has_lasting_edge) return "clients or the other site can use it better than this node";
-  if (is_heard_better(standby, self) && (lost_frames_.is_enough() || is_cut_off(standby, self)))
-    return "its link to the other nodes is better than this node's";
-  if (missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby)))
-    return "this node's commits are late: it is short of CPU, or its link is slow or lossy";
-  if (slow_disk_.is_enough() && is_slower(own_sync, sync)) return "this node's disk is slow";
-  if (bad_clock_.is_enough() && standby.beacon.doubts_clock)
-    return "this node's clock disagrees with most voters'";
-  return nullptr;
+  Symptoms found;
+  found[kAccess] = standby.has_lasting_edge;
+  found[kLink] = is_heard_better(standby, self) && (lost_frames_.is_enough() || is_cut_off(standby, self));
+  found[kCommits] = missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby));
+  found[kDisk] = slow_disk_.is_enough() && is_slower(own_sync, sync);
+  found[kClock] = bad_clock_.is_enough() && standby.beacon.doubts_clock;
+  return found;
+}
+
+const char* Verdict::reason() const {
+  constexpr std::array<const char*, kSymptoms> kReasons{
+      "clients or the other site can use it better than this node",
+      "its link to the other nodes is better than this node's",
+      "this node's commits are late: it is short of CPU, or its link is slow or lossy",
+      "this node's disk is slow", "this node's clock disagrees with most voters'"};
+  return kReasons.at(std::countr_zero(symptoms.to_ulong()));
 }
 
 }  // namespace tidecast::health

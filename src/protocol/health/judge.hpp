@@ -32,8 +32,11 @@ struct Self {
 
 struct Verdict {
   NodeId successor;
-  const char* reason;
+  Symptoms symptoms;
   bool stops_reads = false;  // At every replica, and no load can be the cause.
+
+  // The first symptom, in words.
+  const char* reason() const;
 };
 
 // Decides whether the cluster would make better progress under another primary. It never asks whether this
@@ -51,7 +54,7 @@ class Judge {
   void weigh_disk(Instant now, const Self& self, std::span<const Standby> standbys);
   void weigh_clock(std::span<const Standby> standbys);
   // Why this standby would do better, if it would.
-  const char* advantage(Instant now, const Self& self, const Standby& standby) const;
+  Symptoms advantage(Instant now, const Self& self, const Standby& standby) const;
 
   Duration beacon_;
   Evidence missed_commits_, lost_frames_, slow_disk_, bad_clock_;

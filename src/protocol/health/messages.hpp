@@ -2,6 +2,7 @@
 
 #include "base/address.hpp"
 #include "base/types.hpp"
+#include "health/symptoms.hpp"
 
 namespace tidecast::health {
 
@@ -33,7 +34,7 @@ struct Beacon {
   Address catchup;              // Where a voter that gets stuck can ask it whether the cluster still serves.
   std::uint16_t count = 0;      // Of its beacons so far, wrapping. It lags `number` by those never sent.
   std::uint16_t missed_permille = 0;  // Of its trial commits.
-  std::uint16_t wait = 0;             // From the primary: the wait between handovers, in beacons.
+  Waits waits{};                      // From the primary.
   // Its longest sync beside its last checkpoint, or the one under way. Zero if it has begun none.
   std::int64_t checkpoint_sync_ns = 0;
   Address catchup_b;         // On a second network.

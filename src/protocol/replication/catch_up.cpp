@@ -41,7 +41,27 @@ void CatchUp::want_snapshot(table::Condition condition) {
   enter(State::wanted);
 }
 
+bool CatchUp::is_table_held() const { return context_.log.is_table_held(); }
+
+void CatchUp::await_table() {
+  if (!is_whole()) return;
+  is_held_table_sound_ = !context_.trust.is_suspect();
+  want_snapshot(table::Condition::loading);
+}
+
+void CatchUp::reclaim_table() {
+  Log& log = context_.log;
+  const std::optional<log::Point> state = log.reclaim_table();
+  if (log.is_table_held()) return;
+  context_.note(Host::Level::info, "the thread that had stalled has let go of the table");
+  log_fetch_.reset();
+  if (!std::exchange(is_held_table_sound_, false) || !state || !log.rebase(*state)) return;
+  cover<"catch-up: a table comes back from the ring after a stall">();
+  enter(State::whole);
+}
+
 void CatchUp::request_snapshot(Instant now, Position least) {
+  if (!asks_for_snapshot()) return;
   const Address donor = snapshot_donor_.take(now);
   if (!donor) return;
   const bool is_voter = context_.settings.is_voter();
@@ -80,7 +100,7 @@ void CatchUp::reload_from_disk() try {
 
 void CatchUp::on_welcome(const Welcome& welcome) {
   log_fetch_.on_named(welcome.log_donor);
-  snapshot_donor_.on_named(wants_snapshot() ? welcome.snapshot_donor : Address{});
+  snapshot_donor_.on_named(asks_for_snapshot() ? welcome.snapshot_donor : Address{});
 }
 
 void CatchUp::on_new_epoch() {
@@ -103,14 +123,15 @@ void CatchUp::match_tail(const std::optional<log::Shared>& shared) {
 }
 
 bool CatchUp::choose_source(Instant now, const Backlog& backlog) {
-  if (state_ != State::whole && state_ != State::loading) return wants_snapshot();
+  const bool is_held = context_.log.is_table_held();
+  if (state_ != State::whole && state_ != State::loading && !is_held) return wants_snapshot();
   const LogFetch::Source source = log_fetch_.choose(now, receiving(), backlog);
-  if (is_fetching_log() && !is_whole()) cover<"catch-up: a snapshot's writes come from a standby">();
+  if (is_fetching_log() && is_loading()) cover<"catch-up: a snapshot's writes come from a standby">();
   if (source != LogFetch::Source::snapshot) return source == LogFetch::Source::nacks;
   if (is_whole()) {
     context_.note(Host::Level::info, "too far behind for the log; loading a snapshot");
     want_snapshot(table::Condition::loading);
-  } else {
+  } else if (!is_held) {
     give_up(now, "the writes that go with it are gone");
   }
   return false;
@@ -128,7 +149,7 @@ void CatchUp::make_room(Instant now) try {
   want_snapshot(table::Condition::loading);
   if (is_loading()) give_up(now, "this node's disk has no room for it");
   // Without its tail it may have matched the primary, so that its log is being cut.
-  if (!context_.log.disk().wants_fold()) return;
+  if (!context_.log.disk().wants_fold() || context_.log.is_table_held()) return;
   const log::Point folded = context_.log.fold();
   if (!was_whole || !context_.log.rebase(folded)) return;
   cover<"catch-up: a table comes back from the ring after a fold">();
@@ -138,7 +159,9 @@ void CatchUp::make_room(Instant now) try {
 }
 
 bool CatchUp::poll(Instant now, bool is_matched) {
-  if (context_.log.disk().wants_fold() && (!is_whole() || context_.log.disk().is_paused())) make_room(now);
+  const Log& log = context_.log;
+  if (log.disk().wants_fold() && (!is_whole() || log.disk().is_paused()) && !log.is_table_held())
+    make_room(now);
   if (!is_loading()) return false;
   is_matched |= is_borrowing();
   // It has no readers to keep fresh, and on a shared core each turn costs as much as a small step.

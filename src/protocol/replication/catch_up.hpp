@@ -36,6 +36,8 @@ class CatchUp {
   std::uint64_t loaded_bytes() const { return load_ ? load_->bytes : 0; }
   // A probe would bring one.
   bool wants_donor() const { return donor().is_awaited(); }
+  // It wants one, and could load it.
+  bool asks_for_snapshot() const { return wants_snapshot() && !is_table_held(); }
   const Address& failed_donor() const { return donor().failed(); }
 
   // The log that frames go to.
@@ -45,6 +47,10 @@ class CatchUp {
 
   // Stops serving until a snapshot has replaced the table.
   void want_snapshot(table::Condition condition);
+  // The same while a stalled thread has the table. Nothing can be loaded before reclaim_table() has got it
+  // back, and the ring may then do in place of a snapshot.
+  void await_table();
+  void reclaim_table();
   // Once one is wanted. It must not start under `least`.
   void request_snapshot(Instant now, Position least);
   // The same from a voter that is not primary, while there is none. Its table may hold less than this voter
@@ -82,8 +88,9 @@ class CatchUp {
 
   // The only place where the state changes.
   void enter(State next);
-  const NamedDonor& donor() const { return wants_snapshot() ? snapshot_donor_ : log_fetch_.donor(); }
+  const NamedDonor& donor() const { return asks_for_snapshot() ? snapshot_donor_ : log_fetch_.donor(); }
   Host& host();
+  bool is_table_held() const;
   // Lends the table to the disk, to fold the log into the checkpoint.
   void make_room(Instant now);
   bool step(Instant now, bool is_matched);
@@ -96,6 +103,7 @@ class CatchUp {
 
   Context& context_;
   State state_ = State::whole;
+  bool is_held_table_sound_ = false;  // Nothing but the stall was wrong with it.
   LogFetch log_fetch_;
   NamedDonor snapshot_donor_;
   // For a voter's tail. It takes long to make, so it outlasts a try. A plain replica uses its log's.

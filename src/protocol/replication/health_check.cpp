@@ -23,7 +23,7 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   if (beacon.is_copy) return;
   context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
   if (beacon.primary != sender) return;
-  wait_.inherit(beacon.epoch, beacon.wait);
+  wait_.inherit(beacon.epoch, beacon.waits);
   note_pace(beacon);
 }
 
@@ -31,9 +31,9 @@ void HealthCheck::note_pace(const health::Beacon& primarys) {
   if (primarys.epoch >= last_pace_.first) last_pace_ = {primarys.epoch, primarys.pace};
 }
 
-void HealthCheck::on_take_over(Epoch epoch, std::uint16_t wait) {
+void HealthCheck::on_take_over(Epoch epoch, const health::Waits& waits) {
   handed_ = epoch.next();
-  if (wait > 0) wait_.inherit(handed_, wait);
+  if (waits != health::Waits{}) wait_.inherit(handed_, waits);
 }
 
 void HealthCheck::plead(Epoch epoch, std::optional<NodeId> successor) {
@@ -92,7 +92,7 @@ health::Beacon HealthCheck::make_beacon(Instant now, const Role& role, const Cen
           .catchup = context_.settings.catchup,
           .count = beacons_sent_,
           .missed_permille = in_permille(trial_commits_.missed_share(now)),
-          .wait = role.primary ? wait_.current(now) : std::uint16_t{},
+          .waits = role.primary ? wait_.current(now) : health::Waits{},
           .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
           .catchup_b = context_.settings.catchup_b,
           .newest = context_.succession.synced(),
@@ -238,11 +238,11 @@ void HealthCheck::judge(Instant now, Primary& primary, const Census& census) {
   // No node has a newer proof than the primary.
   const bool serves_none = last_served_ < now - health::kCommitWindow * timers.beacon();
   const bool hears_none = own.plain_replicas == 0 && census.present.ever.bits != health::Roll::Nodes{}.bits;
-  if (!wait_.is_over(now, verdict->stops_reads || serves_none || hears_none)) return;
+  if (!wait_.is_over(now, verdict->symptoms, verdict->stops_reads || serves_none || hears_none)) return;
   cover<"health: giving way">();
-  context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason);
+  context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason());
   context_.counters.health_handovers++;
-  primary.give_way(now, verdict->successor, wait_.for_successor(now));
+  primary.give_way(now, verdict->successor, wait_.for_successor(now, verdict->symptoms));
 }
 
 void HealthCheck::complete(Instant now, Report& report) const {

@@ -40,7 +40,7 @@ class HealthCheck {
     unechoed_[sender] = 0;
   }
   // As this node stands at its primary's call.
-  void on_take_over(Epoch epoch, std::uint16_t wait);
+  void on_take_over(Epoch epoch, const health::Waits& waits);
   // As a standby: asks the primary of that epoch to hand over.
   void plead(Epoch epoch, std::optional<NodeId> successor);
   void on_probe_sent() { listener_.on_probe(); }

@@ -49,6 +49,8 @@ class Host {
   // At the end of each turn in which the table holds the state at `applied`, and the ring the log from there
   // to `end`.
   virtual void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) = 0;
+  // The next show_table() may follow records that on_applied() has not seen.
+  virtual void hide_table() = 0;
   struct LogStatus {
     log::Offer offer;                      // What it may give to others.
     std::optional<Position> acknowledged;  // Empty unless its log is that of an open epoch.

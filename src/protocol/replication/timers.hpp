@@ -106,7 +106,10 @@ struct Timers {
   Duration lost_quorum() const { return 3 * election; }
   Duration lost_broadcasts() const { return 40 * election; }
   // Or whose sequencer decides nothing for this long. Reads go on meanwhile, which an election would stop.
-  Duration lost_sequencer() const { return std::min(8 * election, sync_overdue); }
+  // No node waits longer for its appliers either, or for a thread to let go of the table.
+  Duration lost_helper() const { return std::min(8 * election, sync_overdue); }
+  // For how long a node then does its appliers' work, before it tries them again.
+  Duration standing_in() const { return 10 * lost_helper(); }
 
   // Changing primary.
 

@@ -27,6 +27,12 @@ class Lifeline {
   ~Lifeline() { pthread_mutex_unlock(mutex()); }
 
   int file() const { return file_.get(); }
+  // The rest of its page, which both processes may use. It starts as zeros.
+  template <class Shared>
+  Shared& spare() const {
+    static_assert(sizeof(pthread_mutex_t) <= kCacheLine && sizeof(Shared) <= kPageBytes - kCacheLine);
+    return *reinterpret_cast<Shared*>(page_.data() + kCacheLine);
+  }
   // Before any child waits. The same thread must destroy it.
   void hold() { pthread_mutex_lock(mutex()); }
   void await_end() const {

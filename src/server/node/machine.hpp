@@ -28,9 +28,12 @@ std::vector<link::Options> sides_of(const config::Config& config);
 // The node's thread only, unless a method says otherwise.
 class Machine final : public replication::Host {
  public:
+  // Told of each change to either, before the peer is.
+  using OnVoters = std::function<void(ClusterId, const VoterAddresses&)>;
+
   // Opens everything, and recovers a voter's folder. Other threads ring `bell` when they have news.
   Machine(const config::Config& config, Incarnation incarnation, Doorbell& bell,
-          std::function<void()> prolong_stop);
+          std::function<void()> prolong_stop, OnVoters on_voters);
   ~Machine() override;
 
   replication::Peer make_peer(const Address& clients);
@@ -92,6 +95,7 @@ class Machine final : public replication::Host {
   void save_snapshot(Bytes bytes) override { saver_->append(bytes); }
   bool sync_snapshot() override;
   void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) override;
+  void hide_table() override { feed_.abort(); }
   void show_log(const LogStatus& status) override;
   void on_numbered(Sequence last, Instant admitted) override { trace_->note(last, admitted); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
@@ -117,6 +121,7 @@ class Machine final : public replication::Host {
 
   const config::Config& config_;
   const Incarnation incarnation_;
+  const OnVoters on_voters_;
   const transfer::Options transfer_options_;
   std::shared_ptr<const frame::Keyring> keys_ = transfer_options_.keys.shared().get();  // Those of network_.
   link::Network network_;

@@ -44,11 +44,21 @@ struct Orders {
 };
 static_assert(std::is_trivially_copyable_v<Orders>);
 
+// Whom to ask. A voter may freeze as it writes one copy, so it names the other meanwhile.
+struct Board {
+  struct Notice {
+    ClusterId cluster;
+    VoterAddresses voters;
+  };
+  std::array<Notice, 2> notices;
+  std::atomic<unsigned> posted;
+};
+
 // Only a voter that uses no CPU at all is frozen. If any thread ran, it could be the very voter that lets the
 // others serve.
 class Watch {
  public:
-  explicit Watch(const Orders& orders) : orders_(orders) {
+  Watch(const Orders& orders, const Board& board) : orders_(orders), board_(board) {
     if (clock_getcpuclockid(orders.voter, &clock_) != 0) fail("the voter has ended");
   }
 
@@ -71,7 +81,9 @@ class Watch {
  private:
   // A voter that has heard from no other has not joined, so it has no seat to lose.
   bool can_be_spared() const {
-    return witnesses_.voters == VoterAddresses{} || witnesses_.is_any_serving(orders_.transfer_idle);
+    const Board::Notice notice = board_.notices[board_.posted % 2];
+    const Witnesses witnesses{{notice.cluster}, notice.voters, witnesses_.keys};
+    return notice.voters == VoterAddresses{} || witnesses.is_any_serving(orders_.transfer_idle);
   }
 
   // False once the voter has hung up.
@@ -79,8 +91,7 @@ class Watch {
     ssize_t size = 0;
     while ((size = recv(STDIN_FILENO, message_.data(), message_.size(), MSG_DONTWAIT)) > 0) {
       Bytes rest = Bytes(message_).first(size);
-      witnesses_ = {take<Witnesses::Voter>(rest).value_or(Witnesses::Voter{}),
-                    take<VoterAddresses>(rest).value_or(VoterAddresses{})};
+      witnesses_ = {take<Witnesses::Voter>(rest).value_or(Witnesses::Voter{})};
       while (const auto key = take<frame::Secret>(rest)) witnesses_.keys.keys.push_back(*key);
     }
     return size != 0;
@@ -94,6 +105,7 @@ class Watch {
   }
 
   const Orders orders_;
+  const Board& board_;
   clockid_t clock_{};
   Duration used_{};
   Buffer message_ = Buffer(kLongestMessage);
@@ -122,7 +134,7 @@ void Sentry::run() noexcept try {
     _exit(1);
   }
   const Lifeline lifeline{Fd(kLifelineFd)};
-  Watch watch(orders);
+  Watch watch(orders, lifeline.spare<Board>());
   link::DeathNotice notice(orders.sides());
   mlockall(MCL_CURRENT);  // A child inherits no lock.
   // This thread sleeps for as long as the voter lives, and then has the voter's core to itself.
@@ -204,10 +216,15 @@ void Sentry::replace() try {
   spdlog::error("{}. Until it can, nothing acts for this voter if it freezes or dies", error.what());
 }
 
+void Sentry::post(ClusterId cluster, const VoterAddresses& voters) const {
+  auto& board = lifeline_.spare<Board>();
+  board.notices[(board.posted + 1) % 2] = {cluster, voters};
+  board.posted++;
+}
+
 void Sentry::tell(const Witnesses& witnesses) {
   Buffer message;
   append(message, bytes_of(witnesses.own));
-  append(message, bytes_of(witnesses.voters));
   for (const frame::Secret& key : witnesses.keys.keys) append(message, bytes_of(key));
   if (send(line_.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0 || errno == EAGAIN)
     return;

@@ -15,8 +15,10 @@ class Sentry {
   // It forks, so no thread may have started. With no `freeze_limit`, it restarts nothing.
   Sentry(const config::Config& config, Duration freeze_limit);
 
-  // Until the first call, the sentry has nobody to tell or ask. One that has ended is replaced.
+  // Until the first call, the sentry has no keys. One that has ended is replaced.
   void tell(const Witnesses& witnesses);
+  // For the node's thread, before it acts on news of these. The sentry has them however soon it freezes.
+  void post(ClusterId cluster, const VoterAddresses& voters) const;
 
   // The program's only argument, if it is to do nothing but run().
   static constexpr const char* kCommand = "sentry";

@@ -59,6 +59,7 @@ Steward::~Steward() {
 void Steward::attend(Ward* ward) {
   const std::lock_guard lock(mutex_);
   ward_ = ward;
+  if (ward && sentry_) sentry_->tell(ward->witnesses());
   // A stall that freezes all five voters would make five timers expire, and so cost every seat. A voter turns
   // its timer off, and pulls the trigger itself.
   if (ward) sd_notify(0, is_voter_ && watchdog_ > Duration{} ? "READY=1\nWATCHDOG_USEC=0" : "READY=1");
@@ -116,6 +117,7 @@ void Steward::watch(Ward& ward) {
   if (should_stop_) return;
   if (sentry_) sentry_->tell(ward.witnesses());
   if (watchdog_ == Duration{}) return;
+  if (has_answered) watch_table(ward);
 
   if (stuck_ < watchdog_) {
     sd_notify(0, "WATCHDOG=1");
@@ -129,6 +131,16 @@ void Steward::watch(Ward& ward) {
     if (!std::exchange(has_said_why_it_stays_, true))
       spdlog::error("not restarting this stuck voter: no other node serves, so its seat may be needed");
   }
+}
+
+// Such a voter still votes and confirms, so another may serve only thanks to it.
+void Steward::watch_table(Ward& ward) {
+  held_ = ward.is_table_held() ? held_ + kTick : Duration{};
+  if (held_ < watchdog_) return;
+  held_ = {};
+  if (is_voter_ && !(ward.witnesses().is_majority_serving(transfer_idle_) && ward.is_table_held())) return;
+  spdlog::error("a stalled thread still has the table: asking systemd to restart the node");
+  sd_notify(0, "WATCHDOG=trigger");
 }
 
 }  // namespace tidecast::node

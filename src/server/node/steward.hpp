@@ -19,6 +19,8 @@ class Steward {
    public:
     // Hurries the node's thread, and says for how long it has not answered.
     virtual Duration check_pulse() = 0;
+    // Another thread has stalled with the table.
+    virtual bool is_table_held() = 0;
     virtual void reload() = 0;
     virtual Witnesses witnesses() = 0;
     // What an exit at this moment would have to report, or nothing.
@@ -40,6 +42,10 @@ class Steward {
   bool should_stop() const { return should_stop_.load(std::memory_order_relaxed); }
   // The stop is still at work, so its time limit starts again.
   void prolong_stop() { is_prolonged_.store(true, std::memory_order_relaxed); }
+  // As Sentry::post().
+  void post(ClusterId cluster, const VoterAddresses& voters) const {
+    if (sentry_) sentry_->post(cluster, voters);
+  }
   // The node is ending with this error, which a thread that holds up the stop must not hide.
   void on_error(const std::exception& error);
 
@@ -48,6 +54,7 @@ class Steward {
   void tick();
   bool has_pulse(Ward& ward);
   void watch(Ward& ward);
+  void watch_table(Ward& ward);
 
   const bool is_voter_;
   const Duration stop_limit_;
@@ -56,9 +63,10 @@ class Steward {
   std::atomic<bool> should_stop_{false};
   std::atomic<bool> is_prolonged_{false};
 
-  // Its own thread only. Both are counted in ticks, so that a pause of the whole process adds nothing.
+  // Its own thread only. These three are counted in ticks, so that a pause of the whole process adds nothing.
   Duration stopping_{};
   Duration stuck_{};
+  Duration held_{};
   Instant latest_{};  // Of the clock's readings.
   bool wants_reload_ = false;
   bool has_said_why_it_stays_ = false;

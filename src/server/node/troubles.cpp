@@ -22,6 +22,7 @@ std::string describe_troubles(std::uint32_t bits) {
       "its TLS certificate is for another address",
       "other voters cannot reach its client port",
       R"(it holds acknowledged records that the voters lack: see "Old copies of folders" in guide/backup.md)",
+      "an applier or sequencer thread has stalled, so it serves no read",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -23,6 +23,7 @@ enum class Trouble : std::uint8_t {
   certificate_misnamed,
   client_port_unreached,
   voters_lack_acknowledged,
+  table_held,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

@@ -1,3 +1,7 @@
+#include <csignal>
+#include <future>
+
+#include "base/test_open_bug.hpp"
 #include "groups/test_book.hpp"
 
 namespace tidecast::groups {
@@ -25,6 +29,39 @@ class GroupsInArrears : public table::TableFileTest {
   Instant now;
   std::unique_ptr<Book> book = std::make_unique<Book>(file, Bytes{}, by_account());
 };
+
+TEST_F(GroupsInArrears, AreMadeWithoutWaitingForAWriterThatHasStalled) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "it puts signals off";
+#endif
+  static std::atomic<bool> is_held, has_stopped;
+  std::signal(SIGUSR1, [](int) {
+    for (has_stopped = true; is_held;) usleep(100);
+    has_stopped = false;
+  });
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (int count = 0; !stop.stop_requested(); ++count)
+      count / 1000 % 2 == 0 ? book->put(position(1, count % 1000)) : book->remove(position(1, count % 1000));
+  });
+  expect_open_bug("K1140", [&] {
+    for (int tries = 0; tries < 5000; ++tries) {
+      std::atomic<bool> may_turn = false;
+      const std::future<bool> end = std::async(std::launch::async, [&] {
+        may_turn.wait(false);
+        return book->table.give_annex_a_turn(now);
+      });
+      is_held = true;
+      pthread_kill(writer.native_handle(), SIGUSR1);
+      while (!has_stopped) std::this_thread::yield();
+      may_turn = true;
+      may_turn.notify_one();
+      const bool has_ended = end.wait_for(200ms) == std::future_status::ready;
+      for (is_held = false; has_stopped;) std::this_thread::yield();
+      ASSERT_TRUE(has_ended);
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+}
 
 TEST_F(GroupsInArrears, KeepOnlyTheirOwnReadersWaiting) {
   book->put(position(2, "idle"));

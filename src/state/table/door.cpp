@@ -10,7 +10,7 @@
 
 namespace tidecast::table {
 
-Door::Door(const std::string& file, const Fd& model, const Handout& handout)
+Door::Door(const std::string& file, const Fd& model, const Handout& handout, std::span<const int> cores)
     : listener_(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)) {
   const std::filesystem::path path = std::filesystem::absolute(socket_of(file));
   // An address holds only 107 bytes, so the socket gets its real name afterwards.
@@ -31,7 +31,7 @@ Door::Door(const std::string& file, const Fd& model, const Handout& handout)
     ::unlink(draft.c_str());
     fail("cannot create {}: {}", path.string(), std::generic_category().message(cause));
   }
-  thread_ = start_thread("table door", {}, [this, &handout](const std::stop_token& stop) {
+  thread_ = start_thread("table door", cores, [this, &handout](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       // To wait in accept4() would hold a descriptor's number that /proc does not show.
       pollfd knock{listener_.get(), POLLIN, 0};

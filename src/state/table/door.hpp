@@ -10,7 +10,7 @@ namespace tidecast::table {
 class Door {
  public:
   // Those who may read `model` may connect. The handout must outlive this.
-  Door(const std::string& file, const Fd& model, const Handout& handout);
+  Door(const std::string& file, const Fd& model, const Handout& handout, std::span<const int> cores);
   ~Door();
 
   const Fd& socket_file() const { return socket_file_; }

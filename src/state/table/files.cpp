@@ -134,8 +134,11 @@ std::optional<Identity> check_path(const std::string& file, const std::string& g
   return is_running ? std::optional(earlier) : std::nullopt;
 }
 
-Files::Files(std::string path, std::string group, std::uint64_t size)
-    : path_(std::move(path)), group_(std::move(group)), lock_(lock(path_)) {
+Files::Files(std::string path, std::string group, std::uint64_t size, std::span<const int> cores)
+    : path_(std::move(path)),
+      group_(std::move(group)),
+      cores_(cores.begin(), cores.end()),
+      lock_(lock(path_)) {
   create_draft();
   ::unlink(draft_of(path_).c_str());
   expect_only_a_socket(path_);
@@ -202,7 +205,7 @@ void Files::offer(Handout& handout) {
 // The door comes first, so that whoever reads this label is answered.
 void Files::open_door(const Handout& handout) {
   replace_file([&](const Fd& draft) {
-    door_ = std::make_unique<Door>(path_, draft, handout);
+    door_ = std::make_unique<Door>(path_, draft, handout, cores_);
     // On a disk, the next start must recognise the file even after a power cut.
     return ::write(draft.get(), &handout.label, sizeof(Label)) == sizeof(Label) &&
            ::fdatasync(draft.get()) == 0;

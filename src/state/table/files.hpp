@@ -18,8 +18,8 @@ void punch(const Fd& file, std::uint64_t from, std::uint64_t to);
 class Files {
  public:
   // It takes the lock, and leaves the earlier table as it is. Throws if one of `size` bytes cannot replace
-  // that.
-  Files(std::string path, std::string group, std::uint64_t size);
+  // that. Readers are answered on `cores`, if it names any.
+  Files(std::string path, std::string group, std::uint64_t size, std::span<const int> cores);
 
   const std::string& path() const { return path_; }
   // The earlier table, for writing, if it has this identity.
@@ -49,6 +49,7 @@ class Files {
   void open_door(const Handout& handout);
 
   const std::string path_, group_;
+  const std::vector<int> cores_;
   const std::vector<Folder> folders_ = folders_above(path_);  // From the root down.
   Fd lock_, file_;
   Fd life_;  // The other end of the handout's pipe.

@@ -26,10 +26,10 @@ Memory::Memory(const Identity& identity) : addresses_(identity.size, kReadWrite)
 }
 
 Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
-               bool wants_kept)
+               bool wants_kept, std::span<const int> door_cores)
     : addresses_(identity.size, kReadWrite),
       handout_(std::make_unique<Handout>(Label{identity, unused_number()})),
-      files_(std::make_unique<Files>(file, group, identity.size)) {
+      files_(std::make_unique<Files>(file, group, identity.size, door_cores)) {
   Identity& own = handout_->label.identity;
   own.clock = clock_identity();
   own.vacant = Slot::kVacantInFile;

@@ -1,7 +1,5 @@
 #include "writes/applier_queue.hpp"
 
-#include <thread>
-
 #include "base/coverage.hpp"
 
 namespace tidecast::writes {
@@ -15,6 +13,7 @@ ApplierQueue::ApplierQueue(Applier& whole, const Settings& settings)
   for (std::size_t share = 0; share < appliers(); ++share)
     members_.emplace_back(share, Plan(shares_.slots(share), appliers() * settings.round_bytes),
                           table_.store(share));
+  resume();
 }
 
 void ApplierQueue::push(const log::Record& record) {
@@ -49,20 +48,36 @@ bool ApplierQueue::pop() {
   return true;
 }
 
+bool ApplierQueue::halt(Duration patience) {
+  Patience left(patience);
+  is_halted_ = true;
+  for (Member& member : members_) is_halted_ &= member.latch.close(left);
+  return is_halted_;
+}
+
+void ApplierQueue::resume() {
+  require(std::exchange(is_halted_, false), "appliers resume only after a halt");
+  for (Member& member : members_) member.latch.open();
+}
+
+// Beside an applier, this thread could come to wait for a lock that a stalled one holds.
 void ApplierQueue::finish() {
-  while (applied_.load(std::memory_order_acquire) != committed_count_ && !has_failed()) {
-    bool worked = false;
-    for (std::size_t applier = 0; applier < appliers(); ++applier) worked |= work(applier);
-    if (!worked) std::this_thread::yield();
-  }
+  const bool was_halted = is_halted_;
+  halt(Patience::kEndless);
+  finish_alone();
+  if (!was_halted) resume();
+}
+
+void ApplierQueue::finish_alone() {
+  while (applied_.load(std::memory_order_acquire) != committed_count_ && !has_failed())
+    for (Member& member : members_) step(member);
 }
 
 void ApplierQueue::rest() {
   if (std::exchange(is_at_rest_, true)) return;
   require(!is_busy() || (has_failed() && popped_ == applied_),
           "appliers rest only once their work is popped");
-  for (Member& member : members_)
-    while (member.is_taken.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
+  halt(Patience::kEndless);
   pushed_ = committed_ = pushed_count_ = committed_count_ = popped_;
   has_failed_ = false;
   is_sound_ = true;
@@ -73,16 +88,19 @@ void ApplierQueue::rest() {
     member.decoded = member.made = member.seen_pushed = popped_;
     member.changes.skip_to(member.plan.end());
     member.plan.release(member.plan.end());
-    member.is_taken.store(false, std::memory_order_release);
   }
+  resume();
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+bool ApplierQueue::work(std::size_t applier) noexcept {
+  const Latch::Stay stay = enter(applier);
+  return stay && step(members_[applier]);
 }
 
 // A key that every round changes can be read only between two rounds. So the next is opened only after
 // reach_entries(), which takes a microsecond or two, and which every applier has to do in any case.
-bool ApplierQueue::work(std::size_t applier) noexcept {
-  Member& member = members_[applier];
-  if (member.is_taken.exchange(true, std::memory_order_acquire)) return false;
+bool ApplierQueue::step(Member& member) noexcept {
   bool worked = member.changes.reach_entries();
   worked |= open_round(member);
   if (decode(member)) {
@@ -91,7 +109,6 @@ bool ApplierQueue::work(std::size_t applier) noexcept {
   }
   worked |= member.changes.reach_slots();
   worked |= make(member);
-  member.is_taken.store(false, std::memory_order_release);
   return worked;
 }
 

@@ -4,6 +4,7 @@
 
 #include "writes/applier.hpp"
 #include "writes/key_changes.hpp"
+#include "writes/latch.hpp"
 #include "writes/meeting.hpp"
 
 namespace tidecast::writes {
@@ -39,13 +40,20 @@ class ApplierQueue {
   void commit(std::size_t bytes = SIZE_MAX, std::size_t budget = SIZE_MAX);
   // False unless the oldest record has been applied. The table then has its number and totals.
   [[nodiscard]] bool pop();
-  // Whether a record is committed, and not popped.
+  // The records that are committed, and not popped.
+  std::size_t due() const { return committed_count_ - popped_; }
   bool is_busy() const { return popped_ != committed_count_; }
   // As when Applier::apply() is false. No later record is applied before rest().
   bool has_failed() const { return has_failed_.load(std::memory_order_acquire); }
 
-  // Returns once all that is committed has been applied, or has failed. It does the work of idle appliers.
+  // Keeps the appliers out until resume() or rest(). False if one is still at work after that long. The next
+  // two wait for them without limit, unless this has succeeded.
+  bool halt(Duration patience);
+  void resume();
+  // Returns once all that is committed has been applied, or has failed. It does what is left itself.
   void finish();
+  // The same, if no other thread can be at work.
+  void finish_alone();
   // Once pop() has nothing more to give: forgets the other records, and hands the table back. It throws what
   // an applier has met.
   void rest();
@@ -53,6 +61,8 @@ class ApplierQueue {
 
   // Any thread. Does a bounded piece of that applier's work, if it has any. It never waits.
   bool work(std::size_t applier) noexcept;
+  // What that begins with. Nothing else works for that applier during the stay.
+  Latch::Stay enter(std::size_t applier) { return members_[applier].latch.enter(); }
   std::size_t appliers() const { return shares_.count(); }
 
  private:
@@ -80,7 +90,7 @@ class ApplierQueue {
         : share(share), plan(std::move(own)), store(store) {}
 
     const std::size_t share;
-    std::atomic<bool> is_taken{false};  // By the thread that works for it.
+    Latch latch;
     State state = share == 0 ? State::has_table : State::waits_for_gate;
     Gate passed;
     std::uint64_t decoded = 0, made = 0;  // Records.
@@ -93,6 +103,7 @@ class ApplierQueue {
     alignas(2 * kCacheLine) std::array<table::Totals, kSlots> totals;
   };
 
+  bool step(Member& member) noexcept;
   bool decode(Member& member);
   bool open_round(Member& member);
   bool make_room(std::uint64_t most_growth, Sequence by);
@@ -114,7 +125,7 @@ class ApplierQueue {
   alignas(2 * kCacheLine) std::uint64_t pushed_count_ = 0;
   std::uint64_t committed_count_ = 0, seen_applied_ = 0, popped_ = 0;
   std::uint64_t pushed_bytes_ = 0;
-  bool is_at_rest_ = true;
+  bool is_at_rest_ = true, is_halted_ = true;
 
   // From the owner to the appliers.
   alignas(2 * kCacheLine) std::atomic<std::uint64_t> pushed_{0};

@@ -21,13 +21,10 @@ Crew::Crew(table::Table& table, Settings settings)
       first_(shares_.slots(0).end == 0 ? 1 : 0) {}
 
 bool Crew::work(std::size_t thread, std::size_t most_steps) {
-  Latch& latch = latches_[thread];
-  if (!latch.is_open.load(std::memory_order_relaxed) ||
-      latch.is_held.exchange(true, std::memory_order_acquire))
-    return false;
+  const Latch::Stay stay = latches_[thread].enter();
+  if (!stay) return false;
   std::size_t steps = 0;
   while (steps < most_steps && shards_[thread]->step()) ++steps;
-  latch.is_held.store(false, std::memory_order_release);
   return steps > 0;
 }
 
@@ -52,17 +49,20 @@ void Crew::share_out(Sequence by) {
     shards_.push_back(std::make_unique<Shard>(table_, shares_, shards_.size(), notices_));
   for (std::size_t thread = 0; thread < threads(); ++thread) {
     shards_[thread]->restart(announced_);
-    latches_[thread].is_held.store(false, std::memory_order_release);
-    latches_[thread].is_open.store(true, std::memory_order_relaxed);
+    latches_[thread].open();
   }
+}
+
+bool Crew::halt(Patience& patience) {
+  bool is_halted = true;
+  for (Latch& latch : std::span(latches_).first(threads())) is_halted &= latch.close(patience);
+  return is_halted;
 }
 
 void Crew::gather() {
   if (!std::exchange(is_shared_out_, false)) return;
-  const std::span latches = std::span(latches_).first(threads());
-  for (Latch& latch : latches) latch.is_open.store(false, std::memory_order_relaxed);
-  for (Latch& latch : latches)
-    while (latch.is_held.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
+  Patience endless(Patience::kEndless);
+  halt(endless);
   table_.gather();
   for (const auto& shard : shards_) is_sound_ &= shard->finish_in(table_.store());
   totals_ = {};

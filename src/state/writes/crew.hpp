@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "writes/latch.hpp"
 #include "writes/shard.hpp"
 
 namespace tidecast::writes {
@@ -32,6 +33,8 @@ class Crew {
   // After each batch: shares the table out or gathers it, as suits the batches of late. If the batch has a
   // write, `last` is its number, and entries may move.
   void adapt(std::size_t slots, std::optional<Sequence> last);
+  // Keeps the other threads out until gather(). False if one is still at work once `patience` has run out.
+  bool halt(Patience& patience);
   // Takes the whole table back, and makes the changes that are left. It waits only for a thread that is in
   // the midst of work(). Announcements lapse.
   void gather();
@@ -68,10 +71,7 @@ class Crew {
  private:
   static constexpr std::size_t kMostBatches = 6;
 
-  struct alignas(2 * kCacheLine) Latch {
-    std::atomic<bool> is_open{false};  // Without it, a busy thread might never leave the shard free.
-    std::atomic<bool> is_held{true};
-  };
+  struct alignas(2 * kCacheLine) ShardLatch : Latch {};
   struct Route {
     Draft::Index shard, slot;
   };
@@ -87,7 +87,7 @@ class Crew {
   const std::size_t first_;  // The first share that is not empty.
   std::vector<std::unique_ptr<Shard>> shards_;
 
-  std::array<Latch, table::Shares::kMost> latches_;
+  std::array<ShardLatch, table::Shares::kMost> latches_;
   Notices notices_;
 
   bool is_shared_out_ = false, is_sound_ = true;

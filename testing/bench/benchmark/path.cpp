@@ -115,7 +115,7 @@ class Path {
     queue_.push(records_.back());
     if (records_.size() < kPendingBatches / 2) return;
     queue_.commit(SIZE_MAX, 1);
-    queue_.finish();
+    queue_.finish_alone();
     require(queue_.pop(), "the record applies");
     records_.pop_front();
   }
