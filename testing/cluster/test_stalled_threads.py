@@ -56,6 +56,7 @@ def test_two_voters_with_stalled_appliers_keep_the_cluster_going(manager, start_
                 stalls.enter_context(stalled(lab, node, "applier", lambda: lead(lab, 3)))
             lead(lab, 4)
             load.await_writes()
+            manager.notices.clear()  # The first could be spared until the second stalled.
             always(lambda: not any(map(manager.is_asked_to_restart, pids[1:3])), 2 * WATCHDOG_SECONDS)
             lab.run("start", 0)
             eventually(lambda: all(map(manager.is_asked_to_restart, pids[1:3])), 30)
