@@ -1,8 +1,10 @@
 """Nodes of which a debugger holds one thread, other than the node's own, in the midst of its work."""
 import os
 import random
+import re
 import time
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 from cluster import STEADY, Cluster, always, appliers
 from deployed import LIBC, stuck, threads_of
@@ -22,15 +24,23 @@ def step(thread, instructions):
         os.waitpid(thread, 0)
 
 
+def reads_the_clock(thread):
+    """That starts again at each of the kernel's ticks, so slow steps may never get through it."""
+    start, end = re.search(r"(?m)^(\w+)-(\w+) .*\[vdso\]", Path(f"/proc/{thread}/maps").read_text()).groups()
+    return int(start, 16) <= int(Path(f"/proc/{thread}/syscall").read_text().split()[-1], 16) < int(end, 16)
+
+
 @contextmanager
 def stalled(lab, node, name, prepare=lambda: None):
     """Work gathers while the thread is held. It is then let into that work, one instruction at a time."""
     [thread] = threads_of(lab.node(node)["pid"], name)
-    for _ in range(20):
+    for _ in range(200):
         prepare()
         with stuck(thread):
             time.sleep(0.03)
             step(thread, random.randrange(400, 1200))
+            if reads_the_clock(thread):
+                continue
             if comes_true(lambda: TROUBLE in str(lab.info(node).get("trouble")), 3):
                 yield
                 return
