@@ -33,7 +33,7 @@ A proxy that alters or swaps replies and leaves the tags in place is lying, whic
 
 ## Cost
 
-Each command is 28 bytes longer and each reply 14, and the node runs one more command for it. A read saves the `recv` that looked for stray input. COSTS
+Each command is 28 bytes longer and each reply 14, and the node runs one more command for it. A read saves the `recv` that looked for stray input.
 
 ## Tries and wrong guesses
 

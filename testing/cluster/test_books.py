@@ -106,6 +106,18 @@ def test_two_restores_that_share_their_numbers(start_lab, tmp_path):
         assert result.stdout.split() == [*["served"] * 6, *["discarded"] * 6, *["needs_book"] * 6]
 
 
+def test_the_torture_runs_on_a_recovered_cluster(start_lab, tmp_path):
+    lab = start_lab(4, memory="64MiB")
+    lab.converge(lab.client().call("WRITE", "REMOVE", "k"))
+    folders = lose_voters(lab, tmp_path / "aside")
+    shutil.move(tmp_path / "aside/0", folders[0])
+    tidecast(*RECOVER_ALONE, "--data", folders[0])
+    start_voters(lab, folders)
+    lab.run("wait", "all")
+    nodes = [word for node in range(5) for word in ("--server", lab.address(node))]
+    tidecast("torture", "record", *nodes, "--seconds", 2, "--writes", 1000, "--out", tmp_path / "history")
+
+
 def test_a_recovered_book_honours_the_numbers_that_it_took_over(start_lab, tmp_path):
     lab = start_lab(5, settings={"find.patterns": PATTERNS})
     lab.client().call("PUT", "old", "v")

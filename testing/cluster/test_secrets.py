@@ -193,6 +193,19 @@ def test_a_nodes_own_patterns_are_never_erased(site, is_old):
     assert "would undo its memory" in site.configure()
 
 
+def test_a_deleted_setting_is_not_put_back(site):
+    settings = site.out / "node-5/node.toml"
+    settings.write_text(re.sub("(?m)^table_group.*", "", settings.read_text()))
+    assert "would undo its table_group" in site.configure()
+    assert "table_group" not in settings.read_text()
+
+
+def test_only_the_list_gives_a_host_its_address(site):
+    (site.out / "node-0.toml").write_text("[clients]\nlisten = '0.0.0.0:7400'\nadvertise = '10.1.0.1:7400'\n")
+    assert "sets clients.listen" in site.configure()
+    assert "0.0.0.0" not in (site.out / "node-0/node.toml").read_text()
+
+
 def test_no_certificate_outlasts_its_authority(site):
     def sign_authority_for(days):
         renewed = run("openssl", "x509", "-in", "ca.pem", "-signkey", "ca.key", "-days", days, cwd=site.out)

@@ -67,9 +67,9 @@ class Finder {
   }
 
   std::optional<Page> fetch_locally(const Facts& read, const Question& question) {
-    const GroupPage found =
-        readers_[read.node].find(question.pattern, {question.part},
-                                 groups::PageEnd{question.from, question.page}.to_cursor(), read.after);
+    const GroupPage found = readers_[read.node].find(
+        question.pattern, {question.part},
+        groups::PageEnd{question.from, run_.number(question.page)}.to_cursor(), run_.number(read.after));
     if (found.reason == "bad_cursor" && !question.from.empty()) return note_refusal(read, question);
     if (found.refusal == Refusal::invalid) complain(fmt::format("a find was refused as {}", found.reason));
     if (!found) return std::nullopt;
@@ -84,8 +84,8 @@ class Finder {
     Reply reply;
     try {
       if (!connection) connection = run_.connect(read.node);
-      reply = connection->call({"FIND", "AFTER", std::to_string(read.after), "FROM", question.from, "PAGE",
-                                std::to_string(question.page), question.pattern, question.part});
+      reply = connection->call({"FIND", "AFTER", run_.word(read.after), "FROM", question.from, "PAGE",
+                                run_.word(question.page), question.pattern, question.part});
     } catch (const ConnectionLost&) {
       connection.reset();
       return std::nullopt;

@@ -100,7 +100,7 @@ class Lister {
   std::optional<Page> fetch_over_resp(std::uint16_t node, const std::string& prefix, ListCursor cursor,
                                       std::uint64_t after) {
     Command command{"LIST", prefix, to_word(cursor)};
-    if (after != 0) command.push_back(std::to_string(after));
+    if (after != 0) command.push_back(run_.word(after));
     Reply reply;
     try {
       if (!connections_[node]) connections_[node] = run_.connect(node);

@@ -75,7 +75,7 @@ class Habits {
 void ask(const Run& run, Connection& connection, const Question& question) {
   using enum Question::Form;
   Command command{question.form == keys ? "READ" : question.form == ranges ? "READRANGE" : "READINT"};
-  if (question.after != 0) command = {command[0] + "AFTER", std::to_string(question.after)};
+  if (question.after != 0) command = {command[0] + "AFTER", run.word(question.after)};
   for (const Part& part : question.parts) {
     command.push_back(key_name(run.name, part.key));
     if (question.form != keys) command.push_back(std::to_string(part.offset));
@@ -127,19 +127,19 @@ void read_batch(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Connec
 // A question in the local reader's terms.
 class LocalQuestion {
  public:
-  LocalQuestion(const Run& run, Question question) : question_(std::move(question)) {
+  LocalQuestion(const Run& run, Question question)
+      : question_(std::move(question)), after_(run.number(question_.after)) {
     for (const Part& part : question_.parts) {
       keys_.emplace_back(names_.emplace_back(key_name(run.name, part.key)));
       ranges_.push_back({keys_.back(), part.offset, part.length});
     }
   }
 
-  Query query() const { return {ranges_, question_.after}; }
+  Query query() const { return {ranges_, after_}; }
   Reading ask(Reader& reader) const {
-    const std::uint64_t after = question_.after;
     if (question_.form == Question::Form::keys)
-      return after == 0 ? reader.read(keys_) : reader.read_after(after, keys_);
-    return after == 0 ? reader.read_ranges(ranges_) : reader.read_ranges_after(after, ranges_);
+      return after_ == 0 ? reader.read(keys_) : reader.read_after(after_, keys_);
+    return after_ == 0 ? reader.read_ranges(ranges_) : reader.read_ranges_after(after_, ranges_);
   }
   Operation answered(const Facts& facts, const Reading& reading) const {
     if (reading.values.size() != keys_.size())
@@ -155,6 +155,7 @@ class LocalQuestion {
 
  private:
   Question question_;
+  SequenceNumber after_;
   std::deque<std::string> names_;  // The views below point into it.
   std::vector<std::string_view> keys_;
   std::vector<Range> ranges_;

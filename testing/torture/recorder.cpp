@@ -50,12 +50,12 @@ class Crew {
   std::exception_ptr error_;
 };
 
-std::uint32_t staleness_us(const Run& run) {
-  std::uint64_t longest = 0;
-  for (const Server& server : run.options.servers)
-    longest =
-        std::max(longest, number_in(Connection(server, run.options.access, 10s).info(), "staleness_us"));
-  return longest;
+void learn_cluster(Run& run) {
+  for (const Server& server : run.options.servers) {
+    const Info info = Connection(server, run.options.access, 10s).info();
+    run.staleness = std::max<Duration>(run.staleness, number_in(info, "staleness_us") * 1us);
+    run.book = std::max<std::uint64_t>(run.book, std::strtoull(info.at("book_id").c_str(), nullptr, 16));
+  }
 }
 
 void apply_load(Run& run, Crew& crew, const std::function<void()>& meanwhile) {
@@ -145,8 +145,9 @@ bool wait_for(const Run& run, Duration most, const std::function<bool()>& until)
 }
 
 void record(Run& run, const OperationSink& sink, const std::function<void()>& meanwhile) {
-  Operation begin{{.kind = Kind::begin, .detail = staleness_us(run), .sent = Clock::now()}};
-  run.staleness = begin.detail * 1us;
+  learn_cluster(run);
+  const auto staleness_us = static_cast<std::uint32_t>(run.staleness / 1us);
+  Operation begin{{.kind = Kind::begin, .detail = staleness_us, .sent = Clock::now()}};
   begin.text = fmt::format("seed {}", run.options.seed);
   sink(std::move(begin));
 

@@ -84,15 +84,14 @@ class Rivals {
   }
 
   Command command_for(const Operation& write) const {
-    Command command{
-        "WRITE", "ONCE", name_, std::to_string(write.request), "CLAIM", std::to_string(write.after)};
-    for (const Clause& clause : write.clauses) append_clause(command, run_.name, clause);
+    Command command{"WRITE", "ONCE", name_, std::to_string(write.request), "CLAIM", run_.word(write.after)};
+    for (const Clause& clause : write.clauses) append_clause(command, run_, clause);
     return command;
   }
 
   void claim() {
     Operation claim{{.kind = Kind::claim, .client = new_.client, .sent = lane_.open()}};
-    const Reply reply = ask(new_, {"CLAIM", name_, std::to_string(old_.claim)});
+    const Reply reply = ask(new_, {"CLAIM", name_, run_.word(old_.claim)});
     // Nobody else is claiming, so any other holder is a try of this claim whose reply was lost.
     claim.sequence = holder_in(reply);
     claim.done = Clock::now();

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/books.hpp"
 #include "base/random.hpp"
 #include "torture/connection.hpp"
 #include "torture/history.hpp"
@@ -61,6 +62,9 @@ struct Run {
   }
 
   std::string client_name(std::uint32_t client) const { return fmt::format("{}-client-{}", name, client); }
+  // A restored cluster takes its own numbers only with its book.
+  SequenceNumber number(std::uint64_t bare) const { return {bare, needs_book(bare) ? book : 0}; }
+  std::string word(std::uint64_t bare) const { return to_word(number(bare)); }
 
   const Options options;
   // Begins the name of every key and client.
@@ -68,6 +72,7 @@ struct Run {
   History history;
   Tally tally;
   Duration staleness{};  // The longest bound of any node.
+  std::uint64_t book = 0;
 
   std::atomic<bool> failed = false;    // Everything stops at once.
   std::atomic<int> primary = 0;        // The last node that said so.

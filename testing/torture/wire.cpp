@@ -4,11 +4,11 @@
 
 namespace tidecast::torture {
 
-void append_clause(Command& command, const std::string& run, const Clause& clause) {
+void append_clause(Command& command, const Run& run, const Clause& clause) {
   const bool is_put = clause.verb == Verb::put || clause.verb == Verb::put_default;
   const bool is_integer = is_put && clause.size == sizeof clause.number && std::in_range<int>(clause.number);
   command.push_back(std::string(name_of(clause.verb)) + (is_integer ? "INT" : ""));
-  command.push_back(key_name(run, clause.key));
+  command.push_back(key_name(run.name, clause.key));
   if (is_integer) return command.push_back(std::to_string(clause.number));
   switch (clause.verb) {
     case Verb::equals:
@@ -17,11 +17,13 @@ void append_clause(Command& command, const std::string& run, const Clause& claus
     case Verb::put_default: return command.push_back(value_from(clause.number, clause.size));
     case Verb::add:
     case Verb::at_most:
-    case Verb::at_least: command.push_back(std::to_string(clause.offset)); [[fallthrough]];
-    case Verb::unchanged: return command.push_back(std::to_string(clause.number));
+    case Verb::at_least:
+      command.insert(command.end(), {std::to_string(clause.offset), std::to_string(clause.number)});
+      return;
+    case Verb::unchanged: return command.push_back(run.word(clause.number));
     case Verb::at_most_key:
     case Verb::at_least_key:
-      command.insert(command.end(), {std::to_string(clause.offset), key_name(run, clause.number),
+      command.insert(command.end(), {std::to_string(clause.offset), key_name(run.name, clause.number),
                                      std::to_string(clause.size)});
       return;
     case Verb::remove:

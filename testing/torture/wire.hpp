@@ -3,10 +3,11 @@
 
 #include "torture/connection.hpp"
 #include "torture/operation.hpp"
+#include "torture/run.hpp"
 
 namespace tidecast::torture {
 
-void append_clause(Command& command, const std::string& run, const Clause& clause);
+void append_clause(Command& command, const Run& run, const Clause& clause);
 // The connection takes no more writes.
 bool severs(const Reply& reply);
 // The claim that a CLAIM got, or else the holder that its refusal names. Zero for any other reply.

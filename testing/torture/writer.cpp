@@ -119,13 +119,12 @@ void Writer::send(Connection& connection, Request& request) {
   if (!request.is_repeat) write.node = node_;
   Command command{"WRITE"};
   if (style_ == Style::once)
-    command.insert(command.end(),
-                   {"ONCE", name_, std::to_string(write.request), "CLAIM", std::to_string(claim_)});
+    command.insert(command.end(), {"ONCE", name_, std::to_string(write.request), "CLAIM", run_.word(claim_)});
   if (request.as_multi) connection.queue({"MULTI"});
   for (const Clause& clause : write.clauses) {
     if (request.as_multi && &clause == &write.clauses.back())
       connection.queue(std::exchange(command, {"WRITE"}));
-    append_clause(command, run_.name, clause);
+    append_clause(command, run_, clause);
   }
   connection.queue(command);
   if (request.as_multi) connection.queue({"EXEC"});

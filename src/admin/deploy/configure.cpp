@@ -180,8 +180,12 @@ toml::table settings_of(const Host& host, const Options& options, const toml::ta
     lay_over(settings, config::parse_file(options.folder / kPartnerSettings));
   if (!options.cores.empty()) lay_over(settings, deal_cores(options.cores, host.node < kVoters));
   lay_over(settings, common);
-  if (const fs::path own = own_settings_of(options.folder, host.node); fs::exists(own))
-    lay_over(settings, config::parse_file(own));
+  if (const fs::path own = own_settings_of(options.folder, host.node); fs::exists(own)) {
+    const toml::table overrides = config::parse_file(own);
+    if (overrides.at_path("clients.listen"))
+      fail("{} sets clients.listen, which the list of hosts gives", own.string());
+    lay_over(settings, overrides);
+  }
   settings.insert_or_assign("node", host.node);
   settings.insert_or_assign("interface", host.interface.empty() ? options.interface : host.interface);
   return settings;
@@ -376,8 +380,8 @@ void require_no_lost_edit(const Host& host, const Options& options, const toml::
   const std::vector<std::string> undone = edits_undone(file, settings_of(host, options, common));
   if (undone.empty()) return;
   fail(
-      "{} may have been edited, and this would undo its {}. Put that node's own settings in {}, or take them "
-      "out of the first file",
+      "{} may have been edited, and this would undo its {}. Put that node's own settings in {}, or undo the "
+      "edit. Change no option in the run that follows",
       file.string(), fmt::join(undone, ", "), own_settings_of(options.folder, host.node).string());
 }
 

@@ -25,6 +25,19 @@ std::string checksum_line_in(const std::filesystem::path& file) {
   return {};
 }
 
+std::vector<std::string> names_in(const toml::table& settings) {
+  std::vector<std::string> names;
+  for (const auto& [name, value] : settings) {
+    if (const toml::table* section = value.as_table()) {
+      for (const auto& [inner, ignored] : *section)
+        names.push_back(std::string(name) + '.' + std::string(inner));
+    } else {
+      names.emplace_back(name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string with_checksum(const toml::table& settings) {
@@ -37,20 +50,15 @@ std::vector<std::string> edits_undone(const std::filesystem::path& file, const t
   const std::string checksum = checksum_line_in(file);
   if (checksum.starts_with(checksum_line(present))) return {};
   std::vector<std::string> undone;
-  const auto compare = [&](const std::string& name) {
+  for (const std::string& name : names_in(present)) {
     // In a file of 0.7.0 or earlier, a value that changes is mostly one that this command gave.
     const bool may_change = checksum.empty() && !name.starts_with("find.");
     const auto wanted = next.at_path(name);
     if (!wanted || (!may_change && toml::array{wanted} != toml::array{present.at_path(name)}))
       undone.push_back(name);
-  };
-  for (const auto& [name, value] : present) {
-    if (const toml::table* section = value.as_table()) {
-      for (const auto& [inner, ignored] : *section) compare(std::string(name) + '.' + std::string(inner));
-    } else {
-      compare(std::string(name));
-    }
   }
+  for (const std::string& name : names_in(next))
+    if (!checksum.empty() && !present.at_path(name)) undone.push_back(name);
   return undone;
 }
 

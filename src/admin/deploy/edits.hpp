@@ -13,7 +13,7 @@ namespace tidecast::deploy {
 // The text of a node.toml.
 std::string with_checksum(const toml::table& settings);
 
-// The settings of an edited `file` that `next` lacks or changes.
+// The settings of an edited `file` that `next` lacks, changes or puts back.
 std::vector<std::string> edits_undone(const std::filesystem::path& file, const toml::table& next);
 
 }  // namespace tidecast::deploy
