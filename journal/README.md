@@ -148,6 +148,7 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [torture.md](torture.md) | How are the promises checked from the clients' record alone? |
 | [fuzzing.md](fuzzing.md) | Do the parsers, the log and the clock hold up to bad input and to the kernel's rules? |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
+| [tracing-stalls.md](tracing-stalls.md) | What stalls a node's thread long enough to cause an election? |
 | [flaky-tests.md](flaky-tests.md) | Why did tests fail once in many runs, and which of those were real faults? |
 | [instruction-budget.md](instruction-budget.md) | How does a test notice that a stage has become slower, on any machine? |
 | [lab-limits.md](lab-limits.md) | How does the lab keep its disk and switch from hiding a gain? |
