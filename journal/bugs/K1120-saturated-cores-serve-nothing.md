@@ -28,7 +28,7 @@ A thread that polls is left alone, since it would starve the others.
 
 On the cores of a sleeping lab, the benchmark's idle threads wake every 200 µs. The demo, its test, its rates and its limits are unchanged.
 
-The burst's step then passed 34 runs of 34, and its slowest of 102 recoveries took 1.3 s.
+The burst's step then passed 34 runs of 34, and its slowest of 102 recoveries took 1.3 s. The whole strict demo passed 9 of 9.
 
 ## Test
 

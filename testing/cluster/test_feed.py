@@ -256,7 +256,7 @@ def test_no_node_gives_a_write_that_the_tables_have_left_out(start_lab):
     expect_none_from_any_node(lab, last)
 
 
-def log_a_misfit_uncommitted(cluster, voter):
+def log_a_misfit_uncommitted(cluster, voter, deposed):
     """Then cuts that standby off, and lets the others go on. False if the primary stepped down too soon."""
     lab, primary = cluster.lab, cluster.await_primary()
     forge_old_value(cluster)
@@ -266,14 +266,17 @@ def log_a_misfit_uncommitted(cluster, voter):
     eventually(lambda: cluster.info(voter)["newest_logged_seq"] > before["newest_logged_seq"]
                or cluster.info(primary)["role"] != "primary")
     lab.run("partition", voter)
+    if deposed:  # It then leads again as the only voter with a table, of which no snapshot loads.
+        eventually(lambda: cluster.info(primary)["role"] != "primary")
     lab.run("fault", "--from", names(set(VOTERS) - {primary}), "--drop", 0)
     return primary != voter and cluster.info(voter)["newest_logged_seq"] > before["newest_logged_seq"]
 
 
-def test_a_voter_that_took_a_snapshot_in_place_of_a_misfit_leaves_it_out_too(start_lab, tmp_path):
+@pytest.mark.parametrize("deposed", [False, True])
+def test_a_voter_that_took_a_snapshot_in_place_of_a_misfit_leaves_it_out_too(start_lab, tmp_path, deposed):
     def stage():
         cluster = Cluster(start_lab(4, memory="16MiB", settings={"timers.scale": 10}))
-        return cluster if log_a_misfit_uncommitted(cluster, 4) else cluster.lab.down()
+        return cluster if log_a_misfit_uncommitted(cluster, 4, deposed) else cluster.lab.down()
 
     lab = (cluster := eventually(stage, 120)).lab
     eventually(lambda: any("patches bytes that" in lab.log(voter) for voter in VOTERS))

@@ -1,5 +1,6 @@
 #include "replication/rescue.hpp"
 
+#include <utility>
 #include <vector>
 
 #include "base/error.hpp"
@@ -43,8 +44,14 @@ void Rescue::on_loading(Instant now, bool is_borrowed) {
 Rescue::Step Rescue::on_wanting(Instant now, const Plight& plight) {
   last_undoubted_ = now;
   wait(now);
+  // A primary whose table is wrong may be the only donor. Nothing deposes it until its epoch opens, and that
+  // waits for voters with tables.
+  if (std::exchange(snapshots_refused_, plight.snapshots_refused) != plight.snapshots_refused)
+    refused_since_ = std::min(refused_since_, now);
+  if (plight.hears_open_epoch) refused_since_ = Instant::max();
   // One that needs a table confirms nothing, so an election by all five may succeed and never open its epoch.
-  const Instant heard = plight.needs_table ? plight.heard_opened : plight.heard_primary;
+  const Instant heard =
+      plight.needs_table ? plight.heard_opened : std::min(plight.heard_primary, refused_since_);
   const Instant patience = std::max(heard, last_acted_) + timers_.rescue_patience();
   if (now < patience || !(plight.is_log_on_disk || plight.needs_table)) return {};
   if (const auto step = plight.needs_table ? try_to_borrow(now, plight) : std::nullopt) return *step;

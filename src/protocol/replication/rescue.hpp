@@ -38,6 +38,8 @@ class Rescue {
     Instant heard_primary{};
     Instant heard_opened{};  // The same, but not of a primary whose epoch is waiting to open.
     std::array<Voter, kVoters> voters;
+    bool hears_open_epoch = false;
+    std::uint64_t snapshots_refused = 0;  // Since it started.
   };
 
   struct Step {
@@ -56,6 +58,7 @@ class Rescue {
   void on_whole(Instant now) {
     if (state_ != State::idle) enter(State::idle);
     last_undoubted_ = now;
+    refused_since_ = Instant::max();
   }
   // True once the table is to be condemned. Only an open epoch decides whose hash is right, and no checkpoint
   // is taken of a suspect table. Without a table the voter can vote, and take a snapshot.
@@ -78,6 +81,8 @@ class Rescue {
   Instant last_undoubted_{};
   Instant last_acted_{};  // It condemned or reloaded its table, so the others get their time to elect again.
   Instant lacked_voters_{};
+  std::uint64_t snapshots_refused_ = 0;
+  Instant refused_since_ = Instant::max();  // Its first bad snapshot since it had a table or an open epoch.
   Instant abstains_until_{}, next_loan_{};
   NodeId loans_ = 0;
 };

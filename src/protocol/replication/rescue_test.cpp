@@ -43,6 +43,21 @@ TEST_F(RescueTest, ItLeavesTheTableToAPrimaryThatItHears) {
   EXPECT_EQ(rescue.state(), waiting);
 }
 
+TEST_F(RescueTest, ItReloadsIfItsSnapshotsAreBadAndTheEpochDoesNotOpen) {
+  hears_primary = plight.hears_open_epoch = true;
+  plight.snapshots_refused++;
+  EXPECT_EQ(run(10s).kind, Kind::wait);
+  plight.hears_open_epoch = false;
+  EXPECT_EQ(run(10s).kind, Kind::wait);
+  for (int tries = 0; tries < 2; tries++) {
+    plight.snapshots_refused++;
+    EXPECT_EQ(run(timers.rescue_patience() / 2).kind, Kind::wait);
+  }
+  EXPECT_EQ(run(timers.rescue_patience() / 2).kind, Kind::reload);
+  rescue.on_whole(now);
+  EXPECT_EQ(run(10s).kind, Kind::wait);
+}
+
 TEST_F(RescueTest, ItReloadsOnceAMajorityHasElectedNobodyAndWaitsAsLongAfterAFailure) {
   for (int tries = 0; tries < 2; tries++) {
     const Instant start = now;
