@@ -1,11 +1,12 @@
 """Three voters start from old copies of their folders, beside a replica that holds a later write."""
 import json
+import os
 import shutil
 import time
 
 import pytest
 
-from cluster import VOTERS
+from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS
 from harness import eventually, open_bug, tidecast
 from operating import BRISK, status
 from test_restore import deposit
@@ -137,3 +138,33 @@ def test_a_late_last_call_of_sound_folders_names_nobody(start_lab):
         lab.run("wait", "all")
         time.sleep(1)  # For the late frames, and the reports that follow them.
         eventually(lambda: "voters lack" not in " ".join(status(lab)["warnings"]), 15)
+
+
+def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_lab, tmp_path):
+    lab = start_lab(5, settings={**BRISK, **SMALL_LOG, **SMALL_BUFFER})
+    deposit(lab, [1000])
+    lab.run("kill", "voters")
+    copies = copy_folders(lab, VOTERS, tmp_path)
+    lab.run("start", "voters")
+    lab.run("wait", "all")
+    for amount in (500, 0):
+        last = eventually(lambda: lab.client().call("PUT", "balance", amount))
+        lab.converge(last)
+    lab.run("kill", "voters")
+    put_back(lab, copies)
+    lab.run("partition", 5)
+    lab.run("start", "voters")
+    lab.run("wait", "voters")
+    lab.run("heal")
+    eventually(lambda: is_the_replica_named(lab), 15)
+    for _ in range(50):
+        eventually(lambda: lab.client().call("HANDOVER") >= 0)
+    eventually(lambda: lab.client().pipeline([("PUT", "pad", os.urandom(100_000)) for _ in range(180)]))
+    time.sleep(1)  # For the checkpoints.
+    standby = (lab.primary() + 1) % 5
+    for verb in ("stop", "start", "wait"):
+        lab.run(verb, standby)
+    eventually(lambda: lab.primary() == standby or lab.client().call("HANDOVER", standby) < 0)
+    time.sleep(2)
+    assert "loading a snapshot" not in lab.log(5)
+    eventually(lambda: is_the_replica_named(lab), 15)

@@ -48,6 +48,14 @@ void retire(const ServerOptions& options, const std::set<NodeId>& lost) {
     auto connection = node ? reach(survey, *node, survey.server, options.access()) : std::nullopt;
     connection ? reached.push_back(std::move(*connection)) : unreached.push_back(voter);
   }
+  // It takes an election to retire a folder, so a voter that is done at once speaks of an earlier order.
+  for (client::Connection& voter : reached) {
+    if (voter.call({"RETIRE", list}).number() == 0) continue;
+    fail(
+        "nothing was retired, because there is a primary. The earlier retirement of {} holds, but it shuts "
+        "out no machine that was started since: make sure that any which you gave up on cannot start again",
+        list);
+  }
   for (const Instant limit = Clock::now() + kPatience;; std::this_thread::sleep_for(100ms)) {
     std::size_t done = 0;
     for (client::Connection& voter : reached) done += voter.call({"RETIRE", list}).number();

@@ -71,7 +71,9 @@ bool Succession::admits(Instant now, const frame::Message& message) {
   // So a primary knows all that its voters did, and a newcomer all that its primary does of its seat.
   if (message.kind == Kind::vote) learn(message.head<election::Vote>().newest);
   if (message.kind == Kind::welcome && node_ < kVoters) on_welcome(message.head<Welcome>());
-  return !is_replaced() && message.affiliation.tenure >= proposed_[message.sender];
+  // Nor is a newcomer heard while its seat's vacancy is only proposed, or it would expect a tenure below
+  // that.
+  return !is_replaced() && newest_[message.sender] >= proposed_[message.sender];
 }
 
 void Succession::on_welcome(const Welcome& welcome) {
