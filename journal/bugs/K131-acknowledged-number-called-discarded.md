@@ -34,3 +34,5 @@ One more number for each election by all five, and a mark in the stored spans, i
 ## Tries and wrong guesses
 
 The first idea was to join neighbouring spans outright. But the opening's own number lies between them, and a reader of an idle cluster may hold it. Choosing another pair to join at the limit would have changed the hashes of older logs.
+
+The refusal must stay, but its word need not. When the spans are at their limit, a number in the oldest could be refused as `too_old`, which claims nothing about its write. That needs a new reason for guards, reads and mirrors, which each library must treat as it does a discarded number of its own. It has not been tried.

@@ -114,7 +114,9 @@ void time_with_bare_node(const Plan& plan, std::size_t count) {
   });
   Fd listener = listen_on(Address::parse("127.0.0.1:0"));
   const Address address = local_address(listener.get());
-  const resp::Server server({.table = file, .idle = Idle::spin}, std::move(listener), node);
+  config::Config config{.table = file, .idle = Idle::spin};
+  config.clients.trust_local_users = true;
+  const resp::Server server(config, std::move(listener), node);
   time_clients(plan, count, address.to_string());
   fmt::print("server thread: {} ns a write\n",
              node.duties.clients.front().time().count() / (count * kWrites));
