@@ -4,7 +4,7 @@ Status: fixed.
 
 ## Found by
 
-A tester, which is a model, on real nodes before the release of 0.8.0.
+A tester, which is a model, on real nodes before the release of 0.8.0. It was also reported as K1183.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
-# K131: an acknowledged number is called discarded (partly open)
+# K131: an acknowledged number is called discarded
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,16 +23,17 @@ For spans that have writes between them, the limit is now 16,384, which is all t
 **No fix removes the limit.** Each power cut ends the kept numbers at an arbitrary point, so telling kept from discarded numbers takes more bits with each cut, and a table has a fixed size, of which a full one has none to spare.
 Beyond any limit, some old numbers must be either refused though kept, or served though lost. Refusing is the safe one.
 
+The refusal no longer calls them discarded. From 1,024 spans on, where an earlier release may have joined some, a number in the oldest span is `too_old`, for reads, guards, waits and mirrors. That claims nothing about its write. A library forgets such a number of its own, as it does a discarded one.
+
 ## Test
 
-`UnopenedEpochs.DoNotDiscardTheWritesBeforeThem`, `Table.EpochsWithoutWritesDiscardOnlyTheirOwnSpans` and `Table.TheOpeningsOfOlderLogsKeepASpanEach`. The first counts the spans, the second goes to twice the limit, and both were seen to fail without runs. `Table.TheFirstWritesOutlastAnyNumberOfPowerCuts` shows what remains, and is expected to fail.
+`UnopenedEpochs.DoNotDiscardTheWritesBeforeThem`, `Table.EpochsWithoutWritesDiscardOnlyTheirOwnSpans` and `Table.TheOpeningsOfOlderLogsKeepASpanEach`. The first counts the spans, the second goes to twice the limit, and both were seen to fail without runs. `Table.NoKeptWriteIsCalledDiscardedAfterAnyNumberOfPowerCuts` was the marked test. It asked that the number be served, which the proof rules out, and now asks that it be refused as `too_old`. `Sequencer.AGuardDoesNotCallANumberDiscardedThatIsTooOldToTell` covers guards, and a test in each of C++ and Python the libraries.
 
 ## Cost
 
 One more number for each election by all five, and a mark in the stored spans, in version 4. Only a read that passes a number from before the last discard looks at the spans.
+From 1,024 spans on, the oldest span's truly discarded numbers are `too_old` too. A client whose last write is that old when its site moves stops, as if the write were lost.
 
 ## Tries and wrong guesses
 
 The first idea was to join neighbouring spans outright. But the opening's own number lies between them, and a reader of an idle cluster may hold it. Choosing another pair to join at the limit would have changed the hashes of older logs.
-
-The refusal must stay, but its word need not. When the spans are at their limit, a number in the oldest could be refused as `too_old`, which claims nothing about its write. That needs a new reason for guards, reads and mirrors, which each library must treat as it does a discarded number of its own. It has not been tried.

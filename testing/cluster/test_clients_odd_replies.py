@@ -77,6 +77,14 @@ def test_a_dropped_write_is_a_failed_guard(node, client):
     assert outcome == client.last_outcome() == (Status.GUARD_FAILED, 1, 0, 0, "dropped")
 
 
+def test_a_carried_number_that_is_too_old_refuses_one_read(node, client):
+    assert client.read("k").sequence == client.sequence == 5
+    node.replies[b"READAFTER"] = b"-ERR TOOOLD no"
+    with pytest.raises(Refused, match="too_old"):
+        client.read("k")
+    assert client.sequence == 0
+
+
 def test_a_claim_that_is_refused_without_end_is_given_up(node, client):
     node.replies[b"CLAIM"] = b"-FENCED 1 unapplied"
     with pytest.raises(Unavailable):

@@ -78,7 +78,8 @@ struct Client::State {
 
     if (reading) shown.on_served(caller.carried, reading.sequence);
     const SequenceNumber refused = caller.scratch.refused;
-    if (reading.refusal == Refusal::discarded && is_of_book(refused, shared->cluster.roster().book_id()) &&
+    const bool never_serves = reading.refusal == Refusal::discarded || reading.reason == "too_old";
+    if (never_serves && is_of_book(refused, shared->cluster.roster().book_id()) &&
         std::ranges::count(caller.carried, refused.value) > 0)
       shown.on_discarded(refused);
     return reading;

@@ -53,8 +53,8 @@ Reading MirrorCopy::judge(std::unique_lock<std::mutex>& lock, SequenceNumber aft
     // The ancestors come with the first discards, and never change.
     const bool can_tell =
         is_of_book(after, sequence.book) || (after.book != 0 && (knows_discards() || !discards_.empty()));
-    if (can_tell && table::is_lost(to_bytes(discards_), after, sequence.book))
-      return {.refusal = Refusal::discarded, .reason = "discarded", .sequence = sequence};
+    if (const auto refusal = table::refusal_of(to_bytes(discards_), after, sequence); can_tell && refusal)
+      return *refusal;
     if (can_tell && after <= std::min(sequence.value, sure_through_.value)) return {.sequence = sequence};
     if (Clock::now() - began >= staleness_) return {.refusal = Refusal::behind, .reason = "behind"};
     lock.unlock();

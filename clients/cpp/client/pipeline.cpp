@@ -305,13 +305,14 @@ void Pipeline::learn_id(Lock& lock) {
 void Pipeline::check_move(Lock& lock) {
   const auto ask = [&](const std::vector<std::string>& command) -> const Reply& {
     const Reply& reply = ask_primary(lock, command);
-    if (reply.is_error() && !reply.is_discarded()) throw ConnectionLost(std::string(reply.text));
+    if (reply.is_error() && !reply.is_discarded() && reply.word(1) != "TOOOLD")
+      throw ConnectionLost(std::string(reply.text));
     return reply;
   };
   const std::uint64_t last = std::max(last_write(), claimant_.claim());
   if (primary_->site().moves > moves_ && last > 0 && window_.fenced_by().empty()) {
     const auto is_lost = [&](std::uint64_t number) {
-      return number == 0 || ask({"READRANGEAFTER", cluster_.roster().own(number).text()}).is_discarded();
+      return number == 0 || ask({"READRANGEAFTER", cluster_.roster().own(number).text()}).is_error();
     };
     // A failed guard is acknowledged too. Its number may be that of a later write, and a forget sets the
     // count of requests back, so only both together show its loss.

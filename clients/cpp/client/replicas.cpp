@@ -61,6 +61,7 @@ Reading to_refusal(const Reply& reply, std::string& reason) {
   }
   if (reply.word(1) == "busy:") return {.refusal = Refusal::stale, .reason = "busy"};
   if (reply.word(1) == "BADCURSOR") return {.refusal = Refusal::invalid, .reason = "bad_cursor"};
+  if (reply.word(1) == "TOOOLD") return {.refusal = Refusal::invalid, .reason = "too_old"};
   if (reply.word(1) == "NEEDSBOOK") return kNeedsBook;
   reason = reply.text;
   return {.refusal = Refusal::invalid, .reason = reason};

@@ -177,6 +177,15 @@ TEST(Client, NorDoesOneThatComesAfterTheNextRead) {
   EXPECT_THAT(client.read({"b"}).values, ElementsAre("b"));
 }
 
+TEST(Client, ACarriedNumberThatIsTooOldRefusesOneRead) {
+  ScriptedNode node({kServed, "-ERR TOOOLD no", kServed});
+  Client client(options({node.server()}));
+  ASSERT_TRUE(client.read({"a"}));
+  EXPECT_EQ(client.read({"a"}).reason, "too_old");
+  EXPECT_TRUE(client.read({"a"}));
+  EXPECT_EQ(node.heard().back(), "READAFTER 0 a");
+}
+
 TEST(Client, AReadThatOneNodeHasNoThreadForIsTriedOnAnother) {
   ScriptedNode busy({"-ERR busy: cannot start a thread"}), other({kServed});
   EXPECT_TRUE(Client(options({busy.server(), other.server()})).read({"a"}));

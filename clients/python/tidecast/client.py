@@ -284,7 +284,7 @@ class Client:
                 count = None if keys is None else len(keys)
                 reply = self._replicas.read(commands, texts[numbers[0]], count, pattern)
             except DiscardedNumber as discarded:
-                refusal = Refused("discarded")
+                refusal = Refused(discarded.args[1])
                 if (text := numbers[discarded.args[0]]) in map(text_of, own):
                     self._shown.on_discarded(carried, texts[text])
                 raise refusal from None

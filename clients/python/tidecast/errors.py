@@ -37,8 +37,8 @@ class InDoubt(Error):
 
 
 class Refused(Error):
-    """No node served a read. `reason` is one word: a STALE reason, behind, discarded, needs_book or
-    unreachable.
+    """No node served a read. `reason` is one word: a STALE reason, behind, discarded, too_old, needs_book
+    or unreachable.
 
     It is bad_cursor if a listing must start again, and no_pattern or no_room if no node can find a group.
     """

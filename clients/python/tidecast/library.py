@@ -112,7 +112,7 @@ def copy_reading(result: Sequence[Sequence[int]], may_lack: bool = True) -> tupl
     refusal, number, place, reason, reason_size, values, count, book, seal = result[0][:]
     if refusal:
         word = ctypes.string_at(reason, reason_size).decode()
-        is_misuse = refusal == _INVALID and word not in ("bad_cursor", "needs_book")
+        is_misuse = refusal == _INVALID and word not in ("bad_cursor", "needs_book", "too_old")
         raise ValueError(word) if is_misuse else Refused(word)
     sequence, cursor = of_book(book)(number), (place, seal)
     places = memoryview(ctypes.string_at(values, 16 * count)).cast("Q")

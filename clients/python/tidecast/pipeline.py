@@ -283,7 +283,7 @@ class Pipeline:
         def ask(*words: str | int) -> Any:
             primary.send(encode_command(*words))
             reply = primary.receive()
-            if isinstance(reply, ErrorReply) and not reply.startswith("DISCARDED"):
+            if isinstance(reply, ErrorReply) and not reply.startswith(("DISCARDED", "TOOOLD")):
                 raise ConnectionLost(f"{primary.server}: {reply}")
             return reply
 

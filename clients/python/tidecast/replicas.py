@@ -46,7 +46,7 @@ def page_options(cursor: bytes) -> list[bytes | str]:
 
 
 class DiscardedNumber(Exception):
-    """Its argument is the index of the command whose number was discarded."""
+    """Its arguments are the index of the command whose number was, or may have been, and the reason."""
 
 
 @dataclass
@@ -112,8 +112,8 @@ class Replicas:
                 self._lost_until.pop(server, None)
                 served: list[Any] = replies[0]
                 return served
-            if str(replies[refused[0]]).startswith("DISCARDED"):
-                raise DiscardedNumber(refused[0])
+            if (code := str(replies[refused[0]]).partition(" ")[0]) in ("DISCARDED", "TOOOLD"):
+                raise DiscardedNumber(refused[0], "too_old" if code == "TOOOLD" else "discarded")
             self._take_refusal(course, server, str(replies[refused[0]]))
             if is_last_hope and str(replies[0]).startswith("NOINDEX"):
                 # It was no hope, so the lost nodes are owed the longer wait.

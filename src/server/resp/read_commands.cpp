@@ -104,6 +104,7 @@ std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
     return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery, or "
            "is another cluster's";
   if (reading.reason == kNeedsBook.reason) return std::string(kNeedsBookError);
+  if (reading.reason == "too_old") return std::string(kTooOldError);
   if (reading.reason == "bad_cursor") {
     return "ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each "
            "page's number as PAGE";

@@ -16,6 +16,9 @@ constexpr std::string_view kNeedsBookError =
     "ERR NEEDSBOOK two restored clusters may both have used that number: pass it as book:number, with the "
     "book_id in the INFO of the node that gave it, or upgrade the library";
 
+constexpr std::string_view kTooOldError =
+    "ERR TOOOLD the cluster no longer knows whether that number was discarded: read again for a newer one";
+
 // Both throw an Error for the client if it is malformed.
 SequenceNumber to_sequence(std::string_view word, std::string_view what = "a sequence number");
 inline SequenceNumber to_claim(std::string_view word) { return to_sequence(word, "a claim"); }

@@ -72,7 +72,8 @@ Wait Session::wait_remote(Words words) {
   const Reading reading = context_.reader.read_ranges_after(wanted, {});
   if (reading.refusal == Refusal::discarded)
     fail("DISCARDED the number {} was given up, so its write may be lost", wanted.value);
-  if (reading.refusal == Refusal::invalid) fail("{}", kNeedsBookError);
+  if (reading.refusal == Refusal::invalid)
+    fail("{}", reading.reason == "too_old" ? kTooOldError : kNeedsBookError);
   if (confirmed && confirmed->value >= wanted && reading) {
     replies_.next().integer(confirmed->value);
     return Wait::nothing;

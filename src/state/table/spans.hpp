@@ -80,10 +80,30 @@ inline std::optional<Sequence> inherited_from(Bytes spans, ClusterId book) {
   return std::nullopt;
 }
 
-// Whether a client's number names no state of `book`, which has these spans.
-inline bool is_lost(Bytes spans, SequenceNumber number, std::uint64_t book) {
-  return is_discarded(spans, {number}) ||
-         !(is_of_book(number, book) || Sequence{number} <= inherited_from(spans, {number.book}));
+// Whether a discarded number may be a kept write's. At their limit, the oldest span takes in the next, and
+// all the numbers between them.
+inline bool is_too_old(Bytes spans, Sequence number) {
+  if (spans.size() < kMaxOldSpans * sizeof(Span)) return false;
+  std::optional<Span> oldest = take<Span>(spans);
+  while (oldest && oldest->is_ancestor()) oldest = take<Span>(spans);
+  return oldest && oldest->holds({number, number});
+}
+
+// Whether the oldest ancestors may have been dropped.
+inline bool has_most_ancestors(Bytes spans) {
+  constexpr std::size_t kLast = (kMaxSpans / 2 - 1) * sizeof(Span);
+  return spans.size() > kLast && load<Span>(&spans[kLast]).is_ancestor();
+}
+
+constexpr Reading kTooOld{.refusal = Refusal::invalid, .reason = "too_old"};
+
+// Why a client's number names no known state of the book of `state`, which has these spans.
+inline std::optional<Reading> refusal_of(Bytes spans, SequenceNumber number, SequenceNumber state) {
+  const bool is_given =
+      is_of_book(number, state.book) || Sequence{number} <= inherited_from(spans, {number.book});
+  if (is_given && !is_discarded(spans, {number})) return std::nullopt;
+  if (is_given ? is_too_old(spans, {number}) : has_most_ancestors(spans)) return kTooOld;
+  return Reading{.refusal = Refusal::discarded, .reason = "discarded", .sequence = state};
 }
 
 }  // namespace tidecast::table

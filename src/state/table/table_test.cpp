@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/test_open_bug.hpp"
 #include "table/spans.hpp"
 #include "table/test_table.hpp"
 #include "table/viewer.hpp"
@@ -399,7 +398,7 @@ TEST(Table, TheOpeningsOfOlderLogsKeepASpanEach) {
   EXPECT_EQ(table.hash(), recorded.hash());
 }
 
-TEST(Table, TheFirstWritesOutlastAnyNumberOfPowerCuts) {
+TEST(Table, NoKeptWriteIsCalledDiscardedAfterAnyNumberOfPowerCuts) {
   Table table(4096);
   const Sequence first = open_after(table, {}) + 1;
   Sequence written = first;
@@ -417,7 +416,12 @@ TEST(Table, TheFirstWritesOutlastAnyNumberOfPowerCuts) {
   serve(table);
   EXPECT_FALSE(table.is_damaged());
   EXPECT_TRUE(Viewer(table.view()).read(Clock::now(), written.value, {}));
-  expect_open_bug("K131", [&] { EXPECT_FALSE(table.is_discarded(first)); });
+  const auto reason = [&](Sequence number) {
+    return std::string(Viewer(table.view()).read(Clock::now(), number.value, {}).reason);
+  };
+  EXPECT_EQ(reason(first), "too_old");
+  EXPECT_EQ(reason(spans[2].first()), "discarded");
+  EXPECT_EQ(reason(spans[2].last + 1), "");
 }
 
 TEST(Table, ClearLeavesANewTable) {

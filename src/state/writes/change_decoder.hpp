@@ -107,7 +107,7 @@ class ItemReader {
               .is_displaced = is_displaced(word)};
       const auto stem = number<std::uint32_t>();
       const bool is_wide = (stem & (kWide | kExtended)) == kWide;
-      check((is_wide || stem < kWide) && once.reason <= GuardReason::dropped);
+      check((is_wide || stem < kWide) && once.reason <= GuardReason::too_old);
       once.body_hash =
           is_wide ? wide_hash(stem % kExtended) : narrow_hash(stem % kExtended, stem >= kExtended);
       once.paging = static_cast<Paging>(kPaging.get(stem));

@@ -46,6 +46,7 @@ std::string_view name(GuardReason reason) {
     case GuardReason::differs: return "differs";
     case GuardReason::importing: return "importing";
     case GuardReason::dropped: return "dropped";
+    case GuardReason::too_old: return "too_old";
   }
   return "unknown";
 }

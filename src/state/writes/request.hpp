@@ -113,6 +113,7 @@ enum class GuardReason : std::uint8_t {
   differs,    // EQUALS.
   importing,  // The key is missing, and an import is unfinished.
   dropped,    // Of the once clause, and only in a receipt: the write was left out as a misfit.
+  too_old,    // UNCHANGED named a number so old that the table no longer knows whether it was discarded.
 };
 std::string_view name(GuardReason reason);
 
