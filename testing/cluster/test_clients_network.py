@@ -445,16 +445,29 @@ def test_the_primary_is_reached_though_a_name_leads_elsewhere_too(lab, monkeypat
     assert before_the_move.write(Write()) and connect("book.test:1", timeout=5).write(Write())
 
 
-def test_a_name_leads_past_a_frozen_node(lab, monkeypatch):
+def give_name(monkeypatch, *targets):
     def resolve(host, port, *more, **named):
         return [found for target in (targets if host == "book.test" else [(host, port)])
                 for found in real(*target, *more, **named)]
 
+    real = socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", resolve)
+
+
+def test_a_name_leads_past_a_frozen_node(lab, monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as frozen:
-        real, targets = socket.getaddrinfo, [frozen.getsockname(), ("127.0.0.1", lab.node(5)["port"])]
-        monkeypatch.setattr(socket, "getaddrinfo", resolve)
+        give_name(monkeypatch, frozen.getsockname(), ("127.0.0.1", lab.node(5)["port"]))
         client = Client(["book.test:1"], name="desk", patience=20)
         assert eventually(lambda: served(client, "k"), 10) and client.write(Write())
+
+
+def test_a_name_leads_past_a_node_that_knows_nobody(lab, monkeypatch):
+    for verb in ("partition", "kill", "start"):
+        lab.run(verb, 6)
+    eventually(lambda: lab.info(6))
+    give_name(monkeypatch, *(("127.0.0.1", lab.node(node)["port"]) for node in (6, 5)))
+    client = connect("book.test:1")
+    assert eventually(lambda: served(client, "k"), 10) and client.write(Write())
 
 
 def test_a_discarded_number_is_refused_though_the_client_has_a_higher_one(lab):

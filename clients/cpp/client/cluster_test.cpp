@@ -184,7 +184,7 @@ TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
 }
 
 TEST(Cluster, ANameLeadsPastAFrozenNodeAndThenStartsWithTheOneThatAnswered) {
-  ScriptedNode node({}, "role:replica", "127.0.0.2:0");
+  ScriptedNode node({}, "role:replica\r\nprimary:127.0.0.1:1", "127.0.0.2:0");
   const std::string port = node.server().substr(node.server().rfind(':'));
   const Fd frozen = listen_on(Address::parse("127.0.0.3" + port));
   Cluster cluster({"two.test" + port}, {}, 2s);
@@ -192,6 +192,15 @@ TEST(Cluster, ANameLeadsPastAFrozenNodeAndThenStartsWithTheOneThatAnswered) {
   const Fd first{accept(frozen.get(), nullptr, nullptr)};
   cluster.connect("two.test" + port);
   EXPECT_EQ(await_events(frozen.get(), POLLIN, 0s), 0);
+}
+
+TEST(Cluster, ANameLeadsPastANodeThatKnowsNoPrimaryOrRefusesTheLogin) {
+  for (const char* login : {"+OK", "-WRONGPASS no"}) {
+    ScriptedNode node({"+OK"}, "role:primary", "127.0.0.2:0");
+    const std::string port = node.server().substr(node.server().rfind(':'));
+    ScriptedNode first({login}, "role:standby\r\nprimary:", "127.0.0.3" + port);
+    EXPECT_EQ(dial("two.test" + port, {.password = "p"}, 60s).address().to_string(), node.server());
+  }
 }
 
 TEST(Cluster, EachAddressOfANameIsTried) {

@@ -39,20 +39,26 @@ Connection Dialer::open(const std::string& server, Duration timeout) {
     const std::lock_guard lock(mutex_);
     std::ranges::rotate(addresses, std::ranges::find(addresses, answered_at_[server]));
   }
-  for (auto address = addresses.begin();;) {
+  std::optional<Connection> best;
+  std::exception_ptr failure;  // A refusal says more than a loss.
+  for (const Address& address : addresses) {
     try {
-      Connection connection = log_in(server, *address, timeout);
-      if (access_.password.empty()) {  // A frozen node's kernel still accepts, so it takes some reply.
-        connection.queue({"INFO"});
-        connection.receive();
-      }
-      const std::lock_guard lock(mutex_);
-      answered_at_[server] = *address;
-      return connection;
+      Connection connection = log_in(server, address, timeout);
+      connection.queue({"INFO"});  // A frozen node's kernel still accepts, so it takes some reply.
+      const Fields info(connection.receive().text);
+      const bool knows_primary = info.text("role") == "primary" || !info.text("primary").empty();
+      if (knows_primary || !best) best.emplace(std::move(connection));
+      if (knows_primary) break;
     } catch (const ConnectionLost&) {
-      if (++address == addresses.end()) throw;
+      if (!failure) failure = std::current_exception();
+    } catch (const Error&) {
+      failure = std::current_exception();
     }
   }
+  if (!best) std::rethrow_exception(failure);
+  const std::lock_guard lock(mutex_);
+  answered_at_[server] = best->address();
+  return std::move(*best);
 }
 
 Connection Dialer::log_in(const std::string& server, const Address& address, Duration timeout) {

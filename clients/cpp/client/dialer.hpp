@@ -13,7 +13,8 @@ class Dialer {
   Dialer(const std::vector<std::string>& servers, Access access);
 
   const Access& access() const { return access_; }
-  // A name leads to the first of its addresses that answers, starting from the one that did so last.
+  // A name leads to the first of its addresses whose node knows a primary, or else to the first that answers.
+  // It starts from the one that it led to last.
   Connection open(const std::string& server, Duration timeout);
 
  private:

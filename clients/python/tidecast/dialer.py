@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import ipaddress
+import re
 import socket
 import ssl
 import time
@@ -12,6 +13,7 @@ from typing import Any
 from .connection import Connection, ConnectionLost, ErrorReply, WrongHost, split_address
 from .errors import Error
 
+_KNOWS_PRIMARY = re.compile(rb"^(role:primary|primary:\S)", re.MULTILINE)
 _LONGEST_LOGIN = 600  # One that has waited for this long may have lost its node without a word.
 
 
@@ -42,7 +44,8 @@ class Dialer:
         self._waiting: dict[str, tuple[Connection, float]] = {}
 
     def open(self, server: str, timeout: float) -> Connection:
-        """A name leads to the first of its addresses that answers, starting with the one that did so last."""
+        """A name leads to the first of its addresses whose node knows a primary, or else to the first that
+        answers. It starts with the one that it led to last."""
         if admitted := self._take_admitted(server, timeout):
             return admitted
         host, port = split_address(server)
@@ -56,21 +59,32 @@ class Dialer:
         if len(addresses) == 1:
             return self._log_in(server, addresses[0], timeout)
         addresses.sort(key=lambda address: bool(address != self._answered_at.get(server)))
-        for address in addresses[:-1]:
-            with suppress(ConnectionLost):
-                return self._probe(server, address, timeout)
-        return self._probe(server, addresses[-1], timeout)
+        connection, self._answered_at[server] = self._choose(server, addresses, timeout)
+        return connection
 
     def close(self) -> None:
         while self._waiting:
             self._waiting.popitem()[1][0].close()
 
-    def _probe(self, server: str, address: tuple[str, int], timeout: float) -> Connection:
-        connection = self._log_in(server, address, timeout)
-        if not self._login:
-            connection.require("INFO")  # A frozen node's kernel still accepts.
-        self._answered_at[server] = address
-        return connection
+    def _choose(self, server: str, addresses: list[Any], timeout: float) -> tuple[Connection, Any]:
+        answered: list[tuple[Connection, Any]] = []
+        failures: list[Exception] = []
+        for address in addresses:
+            try:
+                connection = self._log_in(server, address, timeout)
+                info = connection.require("INFO")  # A frozen node's kernel still accepts.
+            except (ConnectionLost, Error) as failure:
+                failures.append(failure)
+                continue
+            answered.append((connection, address))
+            if isinstance(info, bytes) and _KNOWS_PRIMARY.search(info):
+                answered.reverse()
+                break
+        if not answered:  # A refusal says more than a loss.
+            raise min(failures, key=lambda failure: isinstance(failure, ConnectionLost))
+        for connection, _ in answered[1:]:
+            connection.close()
+        return answered[0]
 
     def _log_in(self, server: str, address: tuple[str, int], timeout: float) -> Connection:
         connection = self._connect(server, address, timeout)
