@@ -76,14 +76,22 @@ std::set<Sequence> misfits_in(const std::filesystem::path& path, disk::Contents&
   return disk::noted_misfits(path);
 }
 
+// Without a cluster to stay with, the first of several servers to name one would win, even a drill.
+std::string choose_cluster(const ChangesOptions& options) {
+  for (const Instant deadline = Clock::now() + 10s;; std::this_thread::sleep_for(20ms)) {
+    std::string cluster = client::choose_server(options.servers, options.access).identity.cluster;
+    if (!cluster.empty() || options.servers.size() == 1) return cluster;
+    if (Clock::now() > deadline) fail("no voter of a cluster answers");
+  }
+}
+
 class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {
     if (!options.log.empty()) stored_.emplace(options.log);
-    const std::string named =
-        stored_ ? "" : client::choose_server(options.servers, options.access).identity.cluster;
     if (!options.backup.empty()) load_book();
     if (!stored_) {
+      const std::string named = choose_cluster(options);
       contacts_.emplace(options.servers, [&] { return options.access; });
       (*contacts_)->roster().stay_with(book_ && book_->cluster ? to_string(book_->cluster) : named);
     }
@@ -299,7 +307,7 @@ class Printer {
   } catch (const FarEnough&) {  // NOLINT(bugprone-empty-catch)
   }
 
-  // Only a write begins or ends the range. See log::reaches_time().
+  // Only a write begins or ends the range, and none before --from does. See log::reaches_time().
   Timing check_time(const log::RecordHeader& header) {
     const bool is_write = header.kind == log::RecordKind::writes;
     if (!is_write && book_ && header.last() < book_->point.sequence) return Timing::early;
@@ -314,14 +322,15 @@ class Printer {
            header.first().value, format_time(header.unix_ns));
     }
     const bool is_early = !has_begun_ && unix_us < options_.from_unix_us;
-    has_begun_ |= is_write && !is_early;
+    const bool may_bound = is_write && !(options_.from && header.last() < style_.from);
+    has_begun_ |= may_bound && !is_early;
     if (!is_early) expect_sure_start(header.first());
     is_start_sure_ |= log::vouches_for_earlier(header);
     const std::int64_t until_us = options_.until_unix_us.value_or(INT64_MAX);
-    if (is_write && unix_us >= until_us && !at_until_time_) at_until_time_ = header;
+    if (may_bound && unix_us >= until_us && !at_until_time_) at_until_time_ = header;
     if (unix_us <= until_us) return is_early ? Timing::early : Timing::within;
     if (is_backed_up || (book_ && is_first && header.previous > Sequence{})) fail_at_late_backup();
-    if (!is_write) return Timing::late;
+    if (!may_bound) return Timing::late;
     if (stored_) stored_->expect_to_prove_time(at_until_time_);
     throw PastTheEnd{};
   }

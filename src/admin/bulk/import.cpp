@@ -25,24 +25,33 @@ constexpr auto kTimeout = 30s;
 std::string id_of(std::uint32_t run) { return fmt::format("{:08x}", run); }
 std::string name_of(std::uint32_t run) { return "import-" + id_of(run); }
 
-// Those named may all be gone by the time that a large file has been read.
-ImportOptions with_voters(ImportOptions options) {
-  for (const std::string& stranger : client::choose_server(options.servers, options.access).strangers)
-    std::erase(options.servers, stranger);
-  client::Cluster cluster(options.servers, options.access, 1s, client::Cluster::Site::live);
-  cluster.connect_to_primary(Clock::now() + kTimeout);
-  options.servers = cluster.servers();
-  return options;
+// Bound to the book of most servers, and knowing its voters. By the time that a large file has been read,
+// those named may all be gone, and a drill may answer for one that was silent.
+client::Cluster find_cluster(const ImportOptions& options) {
+  for (const Instant deadline = Clock::now() + kTimeout;; std::this_thread::sleep_for(10ms)) {
+    const client::Choice choice = client::choose_server(options.servers, options.access);
+    std::vector<std::string> servers = options.servers;
+    for (const std::string& stranger : choice.strangers) std::erase(servers, stranger);
+    client::Cluster cluster(servers, options.access, 1s, client::Cluster::Site::live);
+    const client::Connection primary = cluster.connect_to_primary(deadline);
+    if (!primary.cluster_id().empty() && primary.identity().site.book == choice.identity.site.book) {
+      cluster.bind(primary);
+      return cluster;
+    }
+    if (Clock::now() > deadline) fail("found no primary of the cluster that {} is of", choice.server);
+  }
 }
 
-Client client_for(const ImportOptions& options, std::uint32_t run) {
-  return Client({.servers = options.servers,
+Client client_for(const client::Cluster& cluster, const ImportOptions& options, std::uint32_t run) {
+  Client client({.servers = cluster.servers(),
                  .name = name_of(run),
                  .user = options.access.user,
                  .password = options.access.password,
                  .tls_ca = options.access.tls_ca,
                  .timeout = kTimeout,
                  .patience = 100ms});
+  client.share_nodes(cluster.roster().share({}));
+  return client;
 }
 
 void require_applied(const Outcome& outcome) {
@@ -79,7 +88,6 @@ class Importer {
     std::optional<Row> first = reader_.next();
     marker_.expected = reader_.check_ahead();
     const std::optional<Marker> earlier = read_marker();
-    // Only now, since a new cluster's id is not final until it serves.
     cluster_ = ask([](client::Connection& primary) {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
@@ -92,7 +100,7 @@ class Importer {
     if (earlier) earlier_run_ = earlier->run;
     const bool restart = resumes ? earlier->began_with_restart() : options_.restart;
     marker_.run = unpredictable<std::uint32_t>() << 1 | std::uint32_t{restart};
-    client_ = client_for(options_, marker_.run);
+    client_ = client_for(nodes_, options_, marker_.run);
     finish_from(first);
 
     note_report();
@@ -109,7 +117,7 @@ class Importer {
  private:
   template <class Question>
   std::invoke_result_t<Question, client::Connection&> ask(Question question) const {
-    client::Cluster cluster(options_.servers, options_.access, 1s, client::Cluster::Site::live);
+    client::Cluster cluster(nodes_);
     return ask_primary(cluster, Clock::now() + kTimeout, question);
   }
 
@@ -285,7 +293,7 @@ class Importer {
     write_.clear().equals(Marker::kKey, Marker::kRunOffset, id_of(marker_.run));
     if (std::exchange(has_begun_, true)) return;
     settle(0);
-    if (earlier_run_) client_for(options_, *earlier_run_).forget();
+    if (earlier_run_) client_for(nodes_, options_, *earlier_run_).forget();
   }
 
   void settle(std::size_t most_pending) {
@@ -294,11 +302,12 @@ class Importer {
 
   RowReader& reader_;
   const ImportOptions& options_;
+  const client::Cluster nodes_ = find_cluster(options_);
   ClusterId cluster_;
   Marker marker_;  // Counts the rows in `write_` too.
   std::optional<std::uint32_t> earlier_run_;
   bool has_begun_ = false;
-  Client client_ = client_for(options_, 0);  // It only reads until the run has its id.
+  Client client_ = client_for(nodes_, options_, 0);  // It only reads until the run has its id.
   Write write_;
   Instant due_;
 };
@@ -308,7 +317,7 @@ class Importer {
 void import_rows(RowReader& reader, const ImportOptions& options,
                  const std::function<void(const Imported&)>& report) {
   try {
-    Importer(reader, with_voters(options)).run(report);
+    Importer(reader, options).run(report);
   } catch (const Unavailable& error) {
     fail("{}. Run this again to resume", error.what());
   }

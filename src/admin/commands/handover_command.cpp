@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
+#include "client/choice.hpp"
 #include "client/dialer.hpp"
 
 namespace tidecast::cli {
@@ -13,11 +14,13 @@ client::Connection connect_to_voter(const ServerOptions& options) try {
   return options.connect_to_primary();
 } catch (const Error& trouble) {
   constexpr Duration kSilence = 2s, kTimeout = 10s;
+  const std::string chosen = client::choose_server(options.servers(), options.access()).identity.cluster;
   for (const std::string& server : options.servers()) {
     try {
       client::Connection connection = client::dial(server, options.access(), kSilence);
       const client::Fields info = connection.info();
-      if (info.number("node") >= kVoters || info.text("primary").empty()) continue;
+      if (connection.cluster_id() != chosen || info.number("node") >= kVoters || info.text("primary").empty())
+        continue;
       say("Asking through {}, since the primary cannot be used: {}\n", server, trouble.what());
       connection.set_timeout(kTimeout);
       return connection;

@@ -156,7 +156,11 @@ std::string find_yielded(const ServerOptions& options) {
   client::Cluster named(options.servers(), options.access());
   for (const std::string& server : options.servers()) {
     try {
-      if (named.connect(server).info().text("site_role") == "yielded") return server;
+      const client::Fields info = named.connect(server).info();
+      if (info.text("site_role") == "yielded" &&
+          info.text("book_id") ==
+              client::choose_server(options.servers(), options.access()).identity.site.book)
+        return server;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the usual choice reports it.
     }
   }

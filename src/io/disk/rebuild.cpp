@@ -177,12 +177,19 @@ void note_later_promotions(StoredLog& old, log::Point& point) try {
 } catch (const wal::Damage&) {  // NOLINT(bugprone-empty-catch): the voters then wait for their date.
 }
 
-// The cluster that made the state at `point`. A checkpoint names none, and a voter's log may go on through a
-// recovery into another than the backup's.
-ClusterId cluster_at(const log::Point& point, StoredLog& old, Epoch newest, ClusterId backed_up) {
+// The cluster in whose epochs `point` lies, or zero if nothing shows it. A checkpoint names none, and a
+// voter's log may go on through a seed or a recovery into another than the backup's.
+ClusterId cluster_at(const log::Point& point, const StoredLog& old, Epoch newest, ClusterId backed_up,
+                     Epoch backed_up_in) {
+  if (old.cluster() && !log::spans_restore(point.epoch, newest)) return old.cluster();
+  return log::spans_restore(backed_up_in, point.epoch) ? ClusterId{} : backed_up;
+}
+
+// The book of a `point` that has no site. A seed's site is in no record, and a recovery begins another book.
+ClusterId book_at(const log::Point& point, StoredLog& old, Epoch newest, ClusterId backed_up) {
   ClusterId found;
   if (!log::spans_restore(point.epoch, newest)) {
-    found = old.cluster();
+    found = old.voter() ? old.voter()->find_end().site.book_or(old.cluster()) : old.cluster();
   } else {
     try {
       old.for_each_record(
@@ -302,6 +309,7 @@ Rebuilt restore(const RestoreOptions& options) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
   }
+  const Epoch backed_up_in = point.epoch;
   Seen seen{point.epoch, point.sequence};
   try {
     if (old) seen = roll_forward(options, *old, backup.cluster(), table, point, Misfits::stop);
@@ -313,7 +321,9 @@ Rebuilt restore(const RestoreOptions& options) {
     fail("the backup ends at write {}, before {}: name an archive or a voter's old folder with --log",
          point.sequence.value, options.until->value);
   }
-  const ClusterId cluster = old ? cluster_at(point, *old, seen.epoch, backup.cluster()) : backup.cluster();
+  const ClusterId cluster =
+      old ? cluster_at(point, *old, seen.epoch, backup.cluster(), backed_up_in) : backup.cluster();
+  const ClusterId book = old ? book_at(point, *old, seen.epoch, backup.cluster()) : backup.cluster();
   if (!options.warm) options.check_site(point.site, cluster);
   expect_room(table, backup.capacity());
   const log::Site site = options.warm ? site_of_seed(point, backup.cluster()) : point.site;
@@ -323,7 +333,7 @@ Rebuilt restore(const RestoreOptions& options) {
   const Sequence committed = old ? last_sure(*old, backed_up, point.sequence) : backed_up;
   const OpeningRecord opening =
       options.warm ? make_seed_opening(point, seen)
-                   : make_opening(point, site.book_or(cluster), committed, seen, options.ignores_dates);
+                   : make_opening(point, site.book_or(book), committed, seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
   snapshot::write_still(table, point, [&](Bytes bytes) { checkpoint.append(bytes); });
@@ -336,8 +346,7 @@ Rebuilt restore(const RestoreOptions& options) {
   rebuilt.is_warm = options.warm;
   rebuilt.is_from_last_known = backup.last_proven().has_value();
   if (takes_whole_log) rebuilt.log_end = reached_end(old->is_torn());
-  PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true, .origin = backup.cluster()},
-                      catalog.end());
+  PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true, .origin = cluster}, catalog.end());
   folder.end_restore();
   return rebuilt;
 }
@@ -352,14 +361,18 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
   const std::optional<log::RecordHeader> last = last_record(contents.catalog);
   const Seen seen{std::max(end.epoch, contents.promise.epoch), end.sequence,
                   last ? time_of(*last) : WallTime{}};
-  const OpeningRecord opening = make_opening(end, end.site.book_or(contents.promise.cluster),
-                                             last_committed(contents), seen, ignores_dates);
+  const Survivor survivor = read_survivor(contents);
+  // A run that stopped before its opening has left the cluster's id only as the origin.
+  const bool lacks_opening = !contents.promise.cluster && survivor.held.epoch == end.epoch;
+  const ClusterId book = end.site.book_or(lacks_opening ? survivor.cluster : contents.promise.cluster);
+  const OpeningRecord opening = make_opening(end, book, last_committed(contents), seen, ignores_dates);
 
-  const ClusterId origin = read_survivor(contents).cluster;
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
-  promise.save(
-      {.epoch = opening.header.epoch, .founded = true, .voter = contents.promise.voter, .origin = origin});
+  promise.save({.epoch = opening.header.epoch,
+                .founded = true,
+                .voter = contents.promise.voter,
+                .origin = survivor.cluster});
   Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
   rebuilt.log_end = reached_end(contents.log.torn);
   rebuilt.site = end.site;

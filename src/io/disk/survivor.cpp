@@ -32,7 +32,9 @@ Survivor read_survivor(Contents& contents) {
     }
   });
   const log::Promise& promise = contents.promise;
-  const ClusterId origin = log::spans_restore(held.epoch, end.epoch) ? promise.origin : ClusterId{};
+  // A recovery saves its promise before its opening.
+  const ClusterId origin =
+      log::spans_restore(held.epoch, std::max(end.epoch, promise.epoch)) ? promise.origin : ClusterId{};
   return {promise.is_member ? promise.cluster : origin,
           held,
           promise.replicas,

@@ -89,12 +89,13 @@ void SiteLink::ask(Instant now, site::Liaison& liaison, bool is_awaited) {
 bool SiteLink::copy(Instant now, replication::Peer& peer, const std::optional<Cursor>& cursor) try {
   const std::optional<Epoch> reign = cursor && now >= may_copy_ ? std::optional(peer.epoch()) : std::nullopt;
   // Until its first pairing the live site logs no site record for a rise, so a seed may have passed one.
+  // After that, the seed's own site tells of it.
   const bool may_lack_rise = !peer.log().end().site.partner;
   if (std::exchange(copying_, reign) != reign) copier_.restart(reign ? cursor : std::nullopt, may_lack_rise);
   const Bytes records = copier_.fetched();
   if (records.empty()) return false;
-  if (site::Liaison* const liaison = may_lack_rise ? peer.site() : nullptr)
-    liaison->copier().need(copier_.capacity());
+  if (site::Liaison* const liaison = peer.site())
+    liaison->copier().need(may_lack_rise ? copier_.capacity() : peer.log().end().site.capacity);
   const std::size_t taken = peer.copy(now, records);
   copier_.consume(taken);
   if (taken > 0) bad_records_.set({});
