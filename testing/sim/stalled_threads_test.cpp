@@ -1,3 +1,4 @@
+#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -40,6 +41,23 @@ TEST_F(StalledThreads, TwoVotersWithStalledAppliersElectAndConfirm) {
   }
   trial->settle();
   EXPECT_EQ(snapshots(1) + snapshots(2), before);
+}
+
+TEST_F(StalledThreads, AnElectionGetsPastThoseThatHaveTheLongestLogs) {
+  stall_appliers(applier, {1, 2});
+  kill(0);
+  run_until([&] { return log(1).is_table_held() && log(2).is_table_held(); });
+  trial->await_answers();
+  const NodeId primary = process(3).peer().is_primary() ? 3 : 4;
+  const NodeId other = primary == 3 ? 4 : 3;
+  impose(fault::Rule{.from = nodes({primary}), .to = nodes({other}), .drop = 1});
+  const Position known = log(primary).end().position;
+  run_until([&] { return std::min(log(1).end().position, log(2).end().position) > known; });
+  kill(primary);
+  run(100);
+  expect_open_bug("K1241", [&] { EXPECT_TRUE(process(other).peer().is_primary()); });
+  for (const NodeId node : {1, 2}) process(node).end_stall();
+  trial->settle();
 }
 
 TEST_F(StalledThreads, WritesGoOnBeyondTheRingsOfThreeSuchVoters) {
