@@ -1,6 +1,7 @@
 """A faulty proxy repeats a reply or a request, and no library takes another's answer."""
 import pytest
 
+from harness import tidecast
 from relay import Relay, untagged
 from test_clients_network import Status, Write, connect
 
@@ -43,3 +44,12 @@ def test_each_call_gets_its_own_answer(start_lab, fault):
             outcomes = [outcome for write in writes for outcome in client.write_all([write])]
             assert [each.reason for each in outcomes] == ["exists", "differs", ""]
             assert outcomes[2].status is Status.APPLIED and len(seen) >= 2
+
+
+def test_an_export_fails_if_its_steps_are_not_those_that_the_node_sent(lab, tmp_path):
+    lab.converge(lab.client().call("PUT", "key", "is-a"))
+    with Relay(lab.node(lab.primary())["port"]) as relay:
+        export = ("export", "--server", relay.address, "--prefix", "key")
+        tidecast(*export, tmp_path / "whole.csv")
+        relay.on_reply = lambda link, data: data.replace(b"keyis-a", b"keyis-b")
+        assert "lost, repeated or changed" in tidecast(*export, tmp_path / "wrong.csv", check=False).stderr

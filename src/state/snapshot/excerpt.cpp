@@ -1,5 +1,8 @@
 #include "snapshot/excerpt.hpp"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/feed_format.hpp"
@@ -12,6 +15,16 @@ using writes::ChangeKind;
 
 static_assert(static_cast<int>(ChangeKind::patch) == PackedChange::patch &&
               static_cast<int>(ChangeKind::remove) == PackedChange::remove);
+
+// As load_excerpt() works it out: over each step's head, and then its key and bytes. Idle steps do not count.
+std::uint64_t extend_checksum(std::uint64_t sum, Bytes steps) {
+  while (const auto step = take<ExcerptStep>(steps)) {
+    const std::size_t size = step->key_size + step->size;
+    sum = XXH3_64bits_withSeed(steps.data(), size, XXH3_64bits_withSeed(&*step, sizeof *step, sum));
+    steps = steps.subspan(size);
+  }
+  return sum;
+}
 
 }  // namespace
 
@@ -27,6 +40,7 @@ void ExcerptWriter::take(Bytes piece) {
   }
   while (const auto block = blocks_.take(rest)) {
     take_block(*block);
+    checksum_ = extend_checksum(checksum_, steps_);
     if (steps_.empty()) ExcerptStep::append(steps_, ExcerptStep::kIdle);
     sink_(steps_);
     steps_.clear();
@@ -50,6 +64,8 @@ void ExcerptWriter::take_block(const BlockReader::Block& block) {
       });
     }
   } else if (block.kind == BlockKind::end) {
+    // In the last reply, so that no proxy can lose it and keep the end.
+    ExcerptStep::append(steps_, ExcerptStep::kIdle, {}, checksum_);
     ExcerptStep::append(steps_, ExcerptStep::kEnd, {}, block.as<End>().point.sequence.value);
   }
 }

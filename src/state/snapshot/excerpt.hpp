@@ -25,6 +25,7 @@ class ExcerptWriter {
   BlockReader blocks_;
   bool has_preamble_ = false;
   Buffer held_, steps_;
+  std::uint64_t checksum_ = 0;  // Of the steps that have been sent.
 };
 
 }  // namespace tidecast::snapshot
