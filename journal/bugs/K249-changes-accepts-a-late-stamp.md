@@ -28,4 +28,4 @@ The stamp of the last write in a voter's folder is refused even if that write wa
 
 ## Tries and wrong guesses
 
-None.
+The test first killed the standbys one by one, sent its write and stopped the primary without waiting. On a busy machine the log then lacked that write, and the tool rightly gave another refusal. The test now waits until the write is logged, checks that the folder ends with it, and stages it again if the primary stepped down first.

@@ -3,6 +3,7 @@ import itertools
 import json
 import os
 import re
+import signal
 import time
 from contextlib import suppress
 from datetime import datetime, timedelta, timezone
@@ -59,15 +60,35 @@ def test_whole_values_are_shown_after_the_capacity_has_risen(start_lab, tmp_path
     assert [write["changes"][0]["before_int64"] for write in writes] == list(range(100))
 
 
-def test_the_stamp_of_a_write_that_was_never_committed_proves_no_time(lab):
+def stop_at_an_uncommitted_write(lab):
+    """Stops the primary, and returns its folder if that ends with a write that no standby has confirmed.
+
+    A primary without standbys soon steps down, so on a busy machine it may never take that write.
+    """
+    lab.converge()
     primary = lab.primary()
-    client = lab.client(primary)
-    client.call("PUT", "k", "acknowledged")
-    for voter in set(VOTERS) - {primary}:
-        lab.run("kill", voter)
-    client.send("PUT", "k", "late")
-    lab.run("stop", primary)
-    folder = ("changes", "--log", lab.node(primary)["data"], "--uncommitted", "--from", 1, "--until-time")
+    client, folder = lab.client(primary), lab.node(primary)["data"]
+    standbys = [lab.node(voter)["pid"] for voter in set(VOTERS) - {primary}]
+    acknowledged = client.call("PUT", "k", "acknowledged")
+    try:
+        for pid in standbys:
+            os.kill(pid, signal.SIGSTOP)
+        client.send("PUT", "k", "late")
+        eventually(lambda: (info := lab.info(primary))["newest_logged_seq"] > acknowledged
+                   or info["role"] != "primary")
+        lab.run("stop", primary)
+    finally:
+        for pid in standbys:
+            os.kill(pid, signal.SIGCONT)
+    last = changes("--log", folder, "--uncommitted", "--from", 1)[-1]
+    if last["seq"] > acknowledged and last.get("uncommitted"):
+        return folder
+    lab.run("start", primary)
+
+
+def test_the_stamp_of_a_write_that_was_never_committed_proves_no_time(lab):
+    data = eventually(lambda: stop_at_an_uncommitted_write(lab))
+    folder = ("changes", "--log", data, "--uncommitted", "--from", 1, "--until-time")
     stamp = re.search(r"stamped (\S+Z)", refusal(*folder, "2200-01-01T00:00:00Z"))[1]
     assert "may lack earlier writes" in refusal(*folder, stamp)
 
