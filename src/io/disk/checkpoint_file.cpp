@@ -1,5 +1,7 @@
 #include "disk/checkpoint_file.hpp"
 
+#include "wal/cut_check.hpp"
+
 namespace tidecast::disk {
 namespace {
 
@@ -23,13 +25,16 @@ CheckpointWriter::~CheckpointWriter() {
 void CheckpointWriter::reserve(std::uint64_t stream_bytes) {
   const std::uint64_t reserved = wal::kBlock + round_up(stream_bytes, kWriteBytes) + wal::kBlock;
   if (reserved <= file_bytes_) return;
-  file_.expect_whole(file_bytes_);
+  const std::uint64_t written = wal::kBlock + wal::whole_blocks(stream_bytes_ - buffered_);
+  const wal::CutCheck uncut(file_, file_bytes_, std::min(written, file_bytes_));
   try {
     file_.allocate(file_bytes_, reserved - file_bytes_);
   } catch (const wal::Blocked&) {
     file_.resize(file_bytes_);
+    uncut.confirm();
     throw;
   }
+  uncut.confirm();
   file_bytes_ = reserved;
 }
 
@@ -57,8 +62,11 @@ void CheckpointWriter::flush() {
 void CheckpointWriter::finish() {
   reserve(stream_bytes_);
   flush();
-  file_.expect_whole(file_bytes_);
-  file_.resize(file_bytes_ = wal::kBlock + wal::whole_blocks(stream_bytes_));
+  const std::uint64_t written = wal::kBlock + wal::whole_blocks(stream_bytes_);
+  const wal::CutCheck uncut(file_, file_bytes_, written);
+  file_.resize(written);
+  uncut.confirm();
+  file_bytes_ = written;
   file_.sync();
 }
 

@@ -5,7 +5,9 @@
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 
+#include "disk/checkpoint_file.hpp"
 #include "disk/test_power_cuts.hpp"
+#include "wal/writer.hpp"
 
 namespace tidecast::disk::test {
 namespace {
@@ -16,6 +18,15 @@ std::atomic<bool> checkpoints_are_slow{false}, checkpoints_hang{false};
 std::atomic<bool> checkpoints_starve{false};
 // What every file system says is free, unless zero.
 std::atomic<std::uint64_t> claimed_free_bytes{0};
+// The next call of this thread that can set a file's size finds the file cut to this size.
+thread_local std::optional<off_t> next_cut;
+// Each reservation of this thread finds the disk full.
+thread_local bool is_disk_full = false;
+
+void cut_if_due(int fd) {
+  if (next_cut) ::syscall(SYS_ftruncate, fd, *next_cut);
+  next_cut.reset();
+}
 
 template <class... Arguments>
 long hooked(const Call& call, long number, Arguments... arguments) {
@@ -367,9 +378,80 @@ TEST(SmallDisk, KeepsACheckpointsRoomFromABacklogThatATruncationWaitsBehind) {
   EXPECT_TRUE(syncs_within(voter, 30s));
 }
 
+// Its parameter is the size that is left.
+class HiddenCut : public testing::TestWithParam<off_t> {
+ protected:
+  void TearDown() override {
+    next_cut.reset();
+    is_disk_full = false;
+    set_hook({});
+  }
+  // It ends with zeros, which look the same after a cut.
+  void begin(CheckpointWriter& checkpoint) const {
+    checkpoint.append(Buffer(100'000, std::byte{1}));
+    checkpoint.append(Buffer((1 << 20) - 100'000));
+  }
+  // Takes a segment of that size, and fills more of it than any cut leaves.
+  wal::SegmentWriter begin_segment(std::uint64_t size) {
+    wal::SegmentWriter writer(
+        catalog, [this, size] { return wal::create_spare(locked.directory(), 1, size, 2 * size); });
+    append(writer, 200'000);
+    return writer;
+  }
+  void append(wal::SegmentWriter& writer, std::size_t bytes) {
+    const Position from = log.end().position;
+    log.write(1, bytes);
+    writer.append(log.range(from, log.end().position));
+    writer.sync();
+  }
+
+  Scratch scratch;
+  Folder locked{scratch / "voter", Folder::Access::create};
+  wal::Catalog catalog{locked.directory(), {}, {}};
+  Log log{1};
+};
+
+TEST_P(HiddenCut, IsNoticedWhenACheckpointGrows) {
+  for (const bool is_full : {false, true}) {
+    CheckpointWriter checkpoint(locked.unfinished("checkpoint"));
+    begin(checkpoint);
+    next_cut = GetParam();
+    is_disk_full = is_full;
+    EXPECT_THROW(checkpoint.append(Buffer(1)), wal::Missing);
+  }
+}
+
+TEST_P(HiddenCut, IsNoticedWhenACheckpointEnds) {
+  CheckpointWriter checkpoint(locked.unfinished("checkpoint"));
+  begin(checkpoint);
+  next_cut = GetParam();
+  EXPECT_THROW(checkpoint.finish(), wal::Missing);
+}
+
+TEST_P(HiddenCut, IsNoticedWhenASegmentGrows) {
+  wal::SegmentWriter writer = begin_segment(1 << 20);
+  next_cut = GetParam();
+  EXPECT_THROW(writer.grow(), wal::Missing);
+}
+
+TEST_P(HiddenCut, IsNoticedWhenAWriteReachesASegmentsEnd) {
+  wal::SegmentWriter writer = begin_segment(1 << 20);
+  set_hook([](const Call& call) {
+    if (call.kind == Call::Kind::write) ::syscall(SYS_ftruncate, call.fd, GetParam());
+    return 0;
+  });
+  EXPECT_THROW(append(writer, 100), wal::Missing);  // The zeros after a small batch reach it.
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, HiddenCut, testing::Values(0, 2 * wal::kBlock, wal::kBlock + 99'999));
+
 }  // namespace
 
 extern "C" {
+int ftruncate(int fd, off_t size) noexcept {
+  cut_if_due(fd);
+  return static_cast<int>(::syscall(SYS_ftruncate, fd, size));
+}
 int fstatvfs(int fd, struct statvfs* system) noexcept {
   const int result = ::statvfs(fmt::format("/proc/self/fd/{}", fd).c_str(), system);
   if (const std::uint64_t free = claimed_free_bytes; free > 0) system->f_bavail = free / system->f_frsize;
@@ -397,6 +479,8 @@ ssize_t failing_pread(int fd, void* data, std::size_t size, off_t offset) {
   return ::syscall(SYS_pread64, fd, data, size, offset);
 }
 int posix_fallocate(int fd, off_t offset, off_t size) {
+  cut_if_due(fd);
+  if (is_disk_full) return ENOSPC;
   if (const std::uint64_t quota = quota_bytes; quota > 0) {
     std::uint64_t taken = size;
     for (const auto& file : std::filesystem::directory_iterator(path_of(fd).parent_path())) {

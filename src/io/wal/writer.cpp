@@ -1,6 +1,7 @@
 #include "wal/writer.hpp"
 
 #include "base/random.hpp"
+#include "wal/cut_check.hpp"
 
 namespace tidecast::wal {
 namespace {
@@ -105,8 +106,10 @@ bool SegmentWriter::should_grow_for(std::uint64_t bytes) const {
 
 std::uint64_t SegmentWriter::grow() {
   SegmentLabel& label = segment_->label;
-  segment_->file.expect_whole(label.size);
-  if (!segment_->file.grow(label.grown_size)) return 0;
+  const CutCheck uncut(segment_->file, label.size, offset_);
+  const bool has_grown = segment_->file.grow(label.grown_size);
+  uncut.confirm();
+  if (!has_grown) return 0;
   const std::uint64_t old_size = std::exchange(label.size, label.grown_size);
   catalog_.note_growth(label);
   first_size_ = old_size;
@@ -151,8 +154,11 @@ void SegmentWriter::write_staged() {
   const std::size_t zeros = zeros_after(batch);
   std::memset(memory_.data() + size, 0, zeros);
   // A write up to its end would hide that it was cut short.
-  if (offset_ + size + zeros == segment_->label.size) segment_->file.expect_whole(segment_->label.size);
+  std::optional<CutCheck> uncut;
+  if (offset_ + size + zeros == segment_->label.size)
+    uncut.emplace(segment_->file, segment_->label.size, offset_);
   segment_->file.write(offset_, {memory_.data(), size + zeros});
+  if (uncut) uncut->confirm();
   segment_->written = std::max(segment_->written, batch.next_offset() + zeros);
   unsynced_.push_back(batch);
   offset_ = batch.next_offset();
