@@ -1,4 +1,5 @@
 // Foundings whose first primary is lost before its epoch opens.
+#include "base/test_open_bug.hpp"
 #include "log/calendar.hpp"
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
@@ -267,6 +268,22 @@ TEST_F(Founding, LeavesAVoterAbleToStartFromACopyMadeJustAfterItsVote) {
   kill(2);
   ASSERT_FALSE(machine(2).folder.has_log());
   cluster().start(machine(2));
+  trial->settle();
+}
+
+// The founding does not wait for a second process of one voter, and a promise passes the log.
+TEST_F(Founding, LeavesATwinAbleToStartWhoseDiskWasBehindTheOpening) {
+  trial.emplace(world, scenario);
+  Machine& twin = cluster().add_machine(2, fresh_folder());
+  cluster().start(twin);
+  twin.process->drive()->hang_until(world.now() + kForEver);
+  run_until([&] { return static_cast<bool>(twin.process->peer().cluster()); });
+  ASSERT_GT(twin.process->peer().log().end().position, Position{});
+  twin.process->drive()->hang_until({});
+  while (!twin.folder.promise.is_member && !twin.folder.has_log()) trial->run_for(scenario.latency);
+  ASSERT_FALSE(twin.folder.has_log());
+  expect_open_bug("K1250", [&] { EXPECT_FALSE(twin.folder.is_refused()); });
+  cluster().retire(twin);
   trial->settle();
 }
 
