@@ -1,6 +1,6 @@
 # K1120: on saturated cores, sleeping nodes refused every read for minutes
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
@@ -23,21 +23,21 @@ Release 0.7.0 had both faults: it once took 12.8 s to serve after this burst. [P
 
 ## Fix
 
-With `idle = "sleep"`, the node's thread lowers its nice value by 5 once the node has started. Threads that it starts later do not inherit that. The systemd unit allows it with `LimitNICE=`, and a node that is refused says so and runs as before.
+It is fixed in part. With `idle = "sleep"`, the node's thread lowers its nice value by 5 once the node has started. Threads that it starts later do not inherit that. The systemd unit allows it with `LimitNICE=`, and a node that is refused says so and runs as before.
 A thread that polls is left alone, since it would starve the others.
 
-On the cores of a sleeping lab, the benchmark's idle threads wake every 200 µs. The demo, its test, its rates and its limits are unchanged.
-
-The burst's step then passed 34 runs of 34, and its slowest of 102 recoveries took 1.3 s. The whole strict demo passed 9 of 9.
+**What remains.** On two cores that nothing else used, the strict demo then passed 3 runs of 3, but single recoveries still took up to 33 s of the 120 allowed. On cores that other tests shared, it failed 4 runs of 7.
+The backlog of writes keeps the cores busy, and nothing slows writers when nodes refuse for want of a core. That rule is left to try.
 
 ## Test
 
-`test_the_thread_of_a_sleeping_node_goes_before_its_others` fails without the fix. `Priority.RisesForTheCallerAloneOrSaysWhyNot` and `Seating.ThreadsAmongASleepingLabsNodesWakeSeldom` cover the parts.
+`test_the_thread_of_a_sleeping_node_goes_before_its_others` fails without the fix. `Priority.RisesForTheCallerAloneOrSaysWhyNot` covers the call.
+The strict demo shows what remains in some runs. Only that one failure of it is expected, and its load, rates and limits are unchanged.
 The simulator has no scheduler that threads of one node share, so it cannot show this.
 
 ## Cost
 
-On saturated cores, the log, the clients and a node that restarts there get less time. Lags in a sleeping lab are measured to 200 µs. Two cores still refuse most reads at this load and bound, as [they always did](../operating.md#the-demo-on-two-cores).
+On saturated cores, the log, the clients and a node that restarts there get less time. Two cores still refuse most reads at this load and bound, as [they always did](../operating.md#the-demo-on-two-cores).
 
 ## Tries and wrong guesses
 
@@ -64,3 +64,23 @@ Each figure is how often one follower began to serve in 7 s, as the range over f
 - The second was that pings alone were to blame. Without them the worst run was as bad.
 - At -10, a voter took 8 s to restart beside the others, in place of 2 s, and the demo's fail-over scene took up to 134 s.
 - Lowering the other threads instead would need no privilege, but would put the log behind every other program on the host.
+
+### Longer naps in the benchmark, taken back
+
+With [this patch](../../experiments/slower-benchmark-naps.patch) as well, the burst passed 34 runs of 34, and its slowest of 102 recoveries took 1.3 s. A tester judged that it lightens the load of the test that had failed, so it is no fix.
+
+### Other priorities, with the benchmark as it was
+
+These are the seconds until all nodes had served after each burst. Eight labs ran at once, each on two cores of its own, while builds filled the host's other cores.
+
+| Nice value | With the usual slice | With a slice of 100 µs |
+|---|---|---|
+| 0 | 1.9, 5.4, over 120 | 9.4, over 120; 0.4, 9.3, over 120 |
+| -2 | | Over 120 in both labs |
+| -3 | 4.2, 18.8, 14.2 | |
+| -5 | 1.5, 25.2, 22.8 | 0.1, 75.2, 3.8 |
+| -8 | 0.2, 1.4, 0.4 | At most 2.7 in six |
+| -10 | At most 0.6 in twelve | At most 0.5 in three |
+| -13 and -17 | At most 0.1 in six | Under 0.1 in three |
+
+From -8 down, half of the labs then took over a minute to restart a killed voter. One such voter had threads waiting in the kernel for an RCU grace period, which a starved thread can hold up. So -5 stays.

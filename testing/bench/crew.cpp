@@ -8,7 +8,7 @@ namespace tidecast::bench {
 
 void Seat::rest(bool worked) const {
   if (idle == Idle::spin) return;
-  if (idle == Idle::sleep && !worked) return std::this_thread::sleep_for(nap);
+  if (idle == Idle::sleep && !worked) return std::this_thread::sleep_for(20us);
   std::this_thread::yield();
 }
 

@@ -13,7 +13,6 @@ namespace tidecast::bench {
 struct Seat {
   std::vector<int> cores;  // Empty: anywhere.
   Idle idle = Idle::sleep;
-  Duration nap = 20us;  // With Idle::sleep.
 
   // Call between turns of a loop.
   void rest(bool worked) const;

@@ -146,13 +146,6 @@ TEST(LastTurn, NapsOnlyIfANodeComesAfterIt) {
   }
 }
 
-TEST(Seating, ThreadsAmongASleepingLabsNodesWakeSeldom) {
-  const Seating among({.reads = 1000}, {.shared_cores = {1, 2}}, true);
-  for (const Seat& seat : {among.writers.at(0), among.observers.at(0), among.readers.at(0)})
-    EXPECT_EQ(seat.nap, 200us);
-  EXPECT_EQ(Seating({}, {}, true).observers.at(0).nap, 20us);
-}
-
 TEST(Seating, NothingSpinsOnTooFewCores) {
   const Seating seating({}, {.spare_cores = {1, 2}, .shared_cores = {1, 2}, .idle = Idle::yield}, true);
   EXPECT_THAT(seating.writers.at(0).cores, ElementsAre(1, 2));

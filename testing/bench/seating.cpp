@@ -10,9 +10,6 @@ namespace {
 constexpr std::size_t kMostWriters = 4;  // A lab keeps no more cores clear for them.
 // Left without a reader. On fewer, checkpoints fall behind and hold the logs back.
 constexpr std::size_t kLeastBackgroundCores = 2;
-// On the cores of a lab that sleeps. With the usual nap, three threads would take a whole core from its
-// nodes.
-constexpr Duration kNapAmongNodes = 200us;
 
 // Reads a second that one thread should be able to make and check. Those of `trading` take twice the keys,
 // and their checks miss the cache far more often.
@@ -41,9 +38,8 @@ std::size_t writing_threads(const Options& options, std::size_t cores, std::size
 Seating::Seating(const Options& options, const Target& target, bool observed) {
   const bool told = !options.cores.empty();
   std::span<const int> free = told ? options.cores : target.spare_cores;
-  Seat shared{told ? options.cores : target.shared_cores,
-              options.idle.value_or(told ? Idle::yield : target.idle)};
-  if (!told && !target.shared_cores.empty() && target.idle == Idle::sleep) shared.nap = kNapAmongNodes;
+  const Seat shared{told ? options.cores : target.shared_cores,
+                    options.idle.value_or(told ? Idle::yield : target.idle)};
   const std::size_t observing = observed ? options.observers : 0;
   const auto is_background = [&](int core) { return std::ranges::count(target.background_cores, core) > 0; };
   const std::size_t background = told ? 0 : std::ranges::count_if(free, is_background);

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIDECAST
+from harness import TIDECAST, open_bug
 
 DEMO = Path(__file__).parents[2] / "benchmarks" / "demo.py"
 
@@ -32,10 +32,13 @@ def assert_nothing_is_left(folder):
 
 
 @pytest.mark.parametrize("options", [[], ["--strict"]], ids=["relaxed", "strict"])
-def test_it_tells_the_story_on_one_screen(tmp_path, options):
+def test_it_tells_the_story_on_one_screen(tmp_path, capfd, options):
     with start(tmp_path, *options) as demo:
         lines = demo.stdout.read().splitlines()
-    assert demo.returncode == 0
+    errors = capfd.readouterr().err
+    # It shows in only some runs.
+    with open_bug("K1120", shows="--strict" in options and "still refuses reads" in errors):
+        assert demo.returncode == 0, errors
     assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4.", "5."]
     assert "Wrong answers: 0" in lines and len(lines) <= 24
     # Each failure really happened.
