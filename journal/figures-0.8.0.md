@@ -38,4 +38,18 @@ An earlier set of runs, at f9cfd70, had a median lag of 156 to 166 µs. Half of 
 
 With 30 million keys and six nodes, a plain replica stopped in 0.3 s under 0.7.0, and in 1.6 to 2.1 s under 8987ad1, which copies its table then (K204).
 **That lab gave no rate under 8987ad1.** In all three runs the benchmark found no primary for 10 s, while 0.7.0 carried 0.68, 1.26 and 1.42 million writes a second.
-Its five voters shared about 90 GB of disk, which is less than they require, and a voter now holds the room for its next checkpoint (K264). That is the likely cause, and it is not proved.
+Its five voters shared 79 GB of disk, which is far less than they require. A later run showed that disk full, with 57 GB of files, since a voter now holds the room for its next checkpoint (K264). So this size has yet to be timed.
+
+## After the fixes of stalled threads and flow control
+
+Release 0.7.0 and 2f564f7 ran in the same way, with `--seed 2029`, on a somewhat busier host. No answer was wrong.
+
+| Run | Figure | 0.7.0 | 2f564f7 | Ratio of medians |
+|---|---|---|---|---|
+| 8 replicas, paced | Median lag, µs | 120, 127, 122 | 156, 176, 145 | 1.28 |
+| | p99, µs | 541, 1,278, 348 | 598, 2,851, 639 | 1.18 |
+| | Refused, % | 0.24, 0.47, 0.01 | 1.37, 0.07, 0.08 | |
+| 8 replicas, top rate | Million writes/s | 1.12, 1.15, 1.11 | 0.96, 0.96, 0.94 | 0.85 |
+| Five nodes, top rate | Million writes/s | 1.92, 1.60, 1.90 | 1.64, 1.69, 1.80 | 0.89 |
+
+The five nodes have applier threads, which now read a copy of each record (K993). That may be their loss, but the ranges overlap. The tag after each of a library's commands (K180) is in none of these runs.

@@ -27,12 +27,13 @@ It is fixed in part. With `idle = "sleep"`, the node's thread lowers its nice va
 A thread that polls is left alone, since it would starve the others.
 
 **What remains.** On two cores that nothing else used, the strict demo then passed 3 runs of 3, but single recoveries still took up to 33 s of the 120 allowed. On cores that other tests shared, it failed 4 runs of 7.
+In one more run on shared cores, the voter that the demo had killed was not answering again in time. The priority makes that likelier, and was kept because every node's refusing is worse.
 The backlog of writes keeps the cores busy, and nothing slows writers when nodes refuse for want of a core. That rule is left to try.
 
 ## Test
 
 `test_the_thread_of_a_sleeping_node_goes_before_its_others` fails without the fix. `Priority.RisesForTheCallerAloneOrSaysWhyNot` covers the call.
-The strict demo shows what remains in some runs. Only that one failure of it is expected, and its load, rates and limits are unchanged.
+The strict demo shows what remains in some runs. Only those two failures of it are expected, and its load, rates and limits are unchanged.
 The simulator has no scheduler that threads of one node share, so it cannot show this.
 
 ## Cost

@@ -21,7 +21,7 @@ A live client sends it again on a new connection, and nobody does so for a late 
 
 ## Test
 
-`test_a_late_copy_is_turned_away_with_all_that_follows_it` and `test_a_new_primary_knows_which_names_were_forgotten` failed before. `forgets_test.cpp` covers later requests, rewinds, snapshots and a full memory.
+`test_a_late_copy_is_turned_away_with_all_that_follows_it` and `test_a_new_primary_knows_which_names_were_forgotten` failed before. Since every `ONCE` needs a claim (K294), `test_a_copy_whose_connection_is_late_too_is_not_applied` and `test_a_new_primary_fences_a_late_copy` stand in their place. `forgets_test.cpp` covers later requests, rewinds, snapshots and a full memory.
 
 ## Cost
 

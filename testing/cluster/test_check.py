@@ -65,9 +65,10 @@ def test_the_check_doubts_less_memory_than_the_running_node_has(host):
     eventually(lambda: host.listens_on(f"{SUBNETS['a']}.1:7500") and host.info("mtu"))
     assert host.check().returncode == 0
     settings = host.config.read_text()
-    for less in ('"8MiB"', str((16 << 20) - 1)):
-        host.config.write_text(settings.replace('"16MiB"', less))
-        eventually(lambda: "less than the running node" in host.check().stderr)
+    host.config.write_text(settings.replace("16MiB", "8MiB"))
+    assert "less than the running node" in host.check().stderr
+    host.config.write_text(settings.replace('"16MiB"', str((16 << 20) - 1)))
+    eventually(lambda: "less than the running node" in host.check().stderr)
 
 
 def serve_beside_another_program(host):

@@ -70,7 +70,7 @@ def test_a_replica_names_the_primary_and_refuses_numbers_it_lacks(lab):
         text = refusal(replica, "READAFTER", 2**52, "k")
         return not text.startswith("STALE") and text
 
-    assert eventually(refusal_while_fresh).startswith("BEHIND")
+    assert eventually(refusal_while_fresh, 2).startswith("BEHIND")
     lab.run("partition", 5)
     replies = replica.pipeline([("READAFTER", 2**52, "k")] * 200)
     assert {reply.code for reply in replies} <= {"BEHIND", "STALE"}

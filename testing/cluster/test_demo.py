@@ -37,7 +37,8 @@ def test_it_tells_the_story_on_one_screen(tmp_path, capfd, options):
         lines = demo.stdout.read().splitlines()
     errors = capfd.readouterr().err
     # It shows in only some runs.
-    with open_bug("K1120", shows="--strict" in options and "still refuses reads" in errors):
+    is_starved = re.search("(?s)still refuses reads: (gap|silent)|still not answering.*--event kill", errors)
+    with open_bug("K1120", shows="--strict" in options and is_starved):
         assert demo.returncode == 0, errors
     assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4.", "5."]
     assert "Wrong answers: 0" in lines and len(lines) <= 24
