@@ -26,7 +26,7 @@ Release 0.7.0 had both faults: it once took 12.8 s to serve after this burst. [P
 It is fixed in part. With `idle = "sleep"`, the node's thread lowers its nice value by 5 once the node has started. Threads that it starts later do not inherit that. The systemd unit allows it with `LimitNICE=`, and a node that is refused says so and runs as before.
 A thread that polls is left alone, since it would starve the others.
 
-**What remains.** On two cores that nothing else used, the strict demo then passed 3 runs of 3, but single recoveries still took up to 33 s of the 120 allowed. On cores that other tests shared, it failed 4 runs of 7.
+**What remains.** On two cores that nothing else used, three strict demos then passed in 204 to 254 s, and five more were stopped unfinished after about as long. Single recoveries still took up to 33 s of the 120 allowed. On cores that other tests shared, it failed 4 runs of 7.
 In one more run on shared cores, the voter that the demo had killed was not answering again in time. The priority makes that likelier, and was kept because every node's refusing is worse.
 The backlog of writes keeps the cores busy, and nothing slows writers when nodes refuse for want of a core. That rule is left to try.
 
