@@ -9,7 +9,7 @@ from xml.etree import ElementTree
 ALLOWED = (
     "it has one thread, and would take",  # Under a sanitizer. The plain build runs these.
     "the sanitizer's own thread rules out a new user namespace",
-    "it puts signals off",  # The thread sanitizer does, so no signal can stall a thread where a test needs it.
+    "it puts signals off",  # The thread sanitizer does. The plain build runs that test.
     "no 802.1Q",  # Some kernels lack it.
     "these clients need npm and Node.js 20",
 )
