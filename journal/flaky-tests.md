@@ -152,3 +152,8 @@ Each of these failed once, on a host with several times more work than cores. Th
 | The benchmark on three machines, with no write in its second | Its log shows a second between one login and the next, so the host stalled for as long as it measures. It is unchanged. |
 | A full window behind slow disks | The window fills only if the benchmark can send 8,192 writes during a sync of 100 ms. That is a guess, and it is unchanged. |
 | A torture run with one primary, an archiver and a stopped voter, and a reset while keys were rotated | None came again, in 9, 6 and 6 runs beside other labs. |
+
+## A tag that arrived apart from its reply
+
+`test_a_write_that_was_given_up_is_not_applied_over_a_later_one` timed out once, waiting for two late replies and their tags (K180). If a tag begins a piece of the stream, the tests' relay passes it straight on. That client had been cut off, so the relay's thread ended, and never saw the second reply.
+Splitting the stream there on purpose gave the same failure. The relay now goes on, and the test again waits for just the two replies.

@@ -81,7 +81,8 @@ class Relay:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 if len(data) > _TAG_BYTES and _last_tag(data[:_TAG_BYTES]):  # It ends the reply before.
-                    sink.sendall(data[:_TAG_BYTES])
+                    with suppress(OSError):  # The hook still gets the rest after a cut.
+                        sink.sendall(data[:_TAG_BYTES])
                     data = data[_TAG_BYTES:]
                 if data := getattr(self, hook)(link, data):
                     sink.sendall(data)

@@ -132,7 +132,7 @@ def test_a_write_that_was_given_up_is_not_applied_over_a_later_one(relayed, rela
     answers = []
     relay.on_reply = lambda link, data: answers.append(data) if link is slow else data
     slow.node.sendall(b"".join(held))
-    eventually(lambda: b"".join(answers).count(b"\n") == 6)  # Two replies, and their tags.
+    eventually(lambda: sum(line.startswith((b"-", b":")) for line in b"".join(answers).splitlines()) == 2)
     assert client.write(Write()) and client.read("state").values == [b"newer"]
 
     def lose_refusal(link, data):
