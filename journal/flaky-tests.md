@@ -157,3 +157,10 @@ Each of these failed once, on a host with several times more work than cores. Th
 
 `test_a_write_that_was_given_up_is_not_applied_over_a_later_one` timed out once, waiting for two late replies and their tags (K180). If a tag begins a piece of the stream, the tests' relay passes it straight on. That client had been cut off, so the relay's thread ended, and never saw the second reply.
 Splitting the stream there on purpose gave the same failure. The relay now goes on, and the test again waits for just the two replies.
+
+## A power cut beside another mount namespace
+
+The power cuts failed now and then beside other labs, with `Input/output error` just after a cut. A mount namespace that was made meanwhile still held the stopped file system, and `mount` reused its loop device, so the test got that file system back.
+Making such a namespace on purpose gave the same error every time. Each mount now takes a new loop device, and the harness's own test holds such a namespace.
+
+New cuts follow a backup, an export, an archiver's report and a mirror's save. All four passed on the product as it was, and failed once `fsync` and `fdatasync` were made to do nothing.

@@ -20,7 +20,7 @@ In that case the copy needs the capacity that its own site names.
 
 ## Test
 
-`test_a_seed_that_was_rolled_past_a_rise_waits`.
+`test_so_does_one_for_a_live_site_that_has_had_a_partner`, in `test_seeded_copies.py`.
 
 ## Cost
 

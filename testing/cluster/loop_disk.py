@@ -18,9 +18,17 @@ class LoopDisk:
         self.image, self.folder = image, folder
 
     def mount(self):
-        # The journal's own timer would save what the program forgot to sync.
-        return subprocess.run(["mount", "-o", "loop,commit=600", self.image, self.folder],
-                              capture_output=True, text=True)
+        # A new device each time, since another mount namespace may still hold the stopped file system.
+        attached = subprocess.run(["losetup", "--find", "--show", self.image], capture_output=True, text=True)
+        if attached.returncode != 0:
+            return attached
+        device = attached.stdout.strip()
+        try:
+            # The journal's own timer would save what the program forgot to sync.
+            return subprocess.run(["mount", "-o", "commit=600", device, self.folder],
+                                  capture_output=True, text=True)
+        finally:
+            subprocess.run(["losetup", "--detach", device], check=True)  # It goes once it is unmounted.
 
     def turn_read_only(self):
         """Fails a write of the journal, after which ext4 refuses every write. Reads go on."""

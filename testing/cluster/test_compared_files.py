@@ -1,5 +1,4 @@
 """`recover` and `inspect` rank no file that is damaged or foreign, and an archive starts with no gap."""
-import os
 import shutil
 
 import pytest
@@ -8,7 +7,7 @@ from harness import eventually, tidecast
 from operating import BRISK
 from test_last_copies import archive_up_to
 from test_disk_faults import ruin_batch
-from test_recover import deposit_on, recover
+from test_recover import ONLY_VOTER_4_KEEPS_LOG, deposit_on, outrun_voter_4, recover
 from test_restore import deposit
 
 
@@ -67,17 +66,8 @@ def test_a_folder_accounts_only_for_its_own_voter(start_lab, owner):
 
 
 def test_a_new_archive_starts_after_a_hole_in_the_voters_logs(start_lab, tmp_path):
-    lab = start_lab(4, settings={"retransmit_buffer": "4MiB", "storage.checkpoint_after": "1MiB",
-                                 "0-3:storage.retain_log": "1MiB", "0-3:storage.largest_share": 0})
+    lab = start_lab(4, settings=ONLY_VOTER_4_KEEPS_LOG)
     early = deposit_on(lab, 4, [500])
-    lab.run("stop", 4)
-
-    def is_outrun():
-        lab.client().pipeline(("PUT", "filler", os.urandom(100_000)) for _ in range(20))
-        return all(lab.info(voter)["oldest_logged_seq"] > early + 100 for voter in range(4))
-
-    eventually(is_outrun)
-    lab.run("start", 4)
-    lab.run("wait", 4)
+    outrun_voter_4(lab, early)
     archive_up_to(deposit(lab, [0])[-1], lab.address(0), tmp_path / "archive")
     assert "gap:" not in tidecast("inspect", tmp_path / "archive").stdout

@@ -9,7 +9,7 @@ import pytest
 
 from harness import TIDECAST, eventually, tidecast
 from operating import BRISK, can_stop
-from test_recover import assert_refused, deposit_on, recover
+from test_recover import ONLY_VOTER_4_KEEPS_LOG, assert_refused, deposit_on, outrun_voter_4, recover
 from test_restore import deposit
 
 
@@ -113,18 +113,9 @@ def test_an_archive_or_a_backup_of_a_higher_epoch_holds_more_than_a_longer_log(s
 
 
 def test_a_recovery_keeps_the_log_from_before_a_snapshot(start_lab):
-    lab = start_lab(4, settings={"retransmit_buffer": "4MiB", "storage.checkpoint_after": "1MiB",
-                                 "0-3:storage.retain_log": "1MiB", "0-3:storage.largest_share": 0})
+    lab = start_lab(4, settings=ONLY_VOTER_4_KEEPS_LOG)
     early = deposit_on(lab, 4, [500])
-    lab.run("stop", 4)
-
-    def is_outrun():
-        lab.client().pipeline(("PUT", "filler", os.urandom(100_000)) for _ in range(20))
-        return all(lab.info(voter)["oldest_logged_seq"] > early + 100 for voter in range(4))
-
-    eventually(is_outrun)
-    lab.run("start", 4)
-    lab.run("wait", 4)
+    outrun_voter_4(lab, early)
     last = deposit_on(lab, 4, [0])
     assert "loaded a snapshot" in lab.log(4)
     lab.run("stop", 4)

@@ -1,13 +1,12 @@
 """Only a false statement lets two sites serve, and a command vouches only for what it has checked."""
 import json
-import os
 import time
 
 import pytest
 
 from cluster import SMALL_LOG, STEADY
 from harness import NEEDS_ROOT, eventually, tidecast
-from test_sites import ALONE, PROMOTE, await_closed, error_of, put_at_both, refusal, site, warns
+from test_sites import ALONE, PROMOTE, await_closed, error_of, put_at_both, refusal, site, strand, warns
 from test_sites import start_sites  # noqa: F401
 
 pytestmark = NEEDS_ROOT
@@ -115,15 +114,7 @@ def test_pairing_does_not_vouch_for_a_partner_that_is_gone(sites):
 def test_a_stranded_copy_is_not_paired_with_nor_promoted_once_it_is_dropped(sites):
     live, warm, link = sites(settings={**STEADY, **SMALL_LOG})
     kept = put_at_both(live, "k")
-    link("cut")
-    client = live.client()
-
-    def is_trimmed():
-        client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(40)])
-        return all(live.info(voter)["oldest_logged_seq"] > kept + 200 for voter in range(5))
-
-    eventually(is_trimmed)
-    link("heal")
+    strand(live, link, kept)
     eventually(lambda: warns(live, "copy cannot go on"))
     assert "cannot catch up" in refusal(live, "pair", "--strict", "no")
     site(live, *ALONE)

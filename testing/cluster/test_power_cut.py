@@ -1,6 +1,7 @@
-"""Every node stops at once, and the voters' file system forgets what was not synced."""
+"""Every node stops at once, and a file system forgets what was not synced."""
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,9 @@ from harness import eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
+from test_archive import Archiver, changes
+from test_mirror import c_library, connect  # noqa: F401 (a fixture)
+from test_restore import deposit
 from test_retire import advice, start_without
 
 
@@ -20,8 +24,15 @@ def disk(tmp_path):
 
 
 def test_a_cut_keeps_only_what_was_synced(disk):
+    (disk.folder / "synced").write_text("kept")
+    subprocess.run(["sync", "--file-system", disk.folder], check=True)
     (disk.folder / "unsynced").write_text("lost")
-    disk.cut_power()
+    # Like a lab that starts meanwhile, this holds the file system in a mount namespace of its own.
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", "echo; cat"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as other:
+        other.stdout.readline()
+        disk.cut_power()
+    assert (disk.folder / "synced").read_text() == "kept"
     assert not (disk.folder / "unsynced").exists()
 
 
@@ -95,3 +106,36 @@ def test_a_folder_that_root_made_keeps_its_owner(disk):
     disk.cut_power()
     for path in ("data", "data/promise"):
         assert (disk.folder / path).stat().st_uid == nobody
+
+
+@pytest.mark.parametrize("command", ["backup", "export"])
+def test_a_copy_that_succeeded_outlasts_a_cut(disk, lab, command):
+    file = disk.folder / "copy"
+    for amount in (1000, 250):  # The second replaces the first.
+        deposit(lab, [amount])
+        tidecast(command, "--server", lab.address(5), "--force", file)
+        written = file.read_bytes()
+        disk.cut_power()
+        assert file.read_bytes() == written
+
+
+def test_a_write_that_was_reported_as_archived_outlasts_a_cut(disk, lab):
+    archive, numbers = disk.folder / "archive", []
+    for _ in range(2):  # The second archiver goes on from what the cut left.
+        with Archiver(lab, archive) as archiver:
+            numbers += deposit(lab, range(200))
+            archiver.reach(numbers[-1])
+        disk.cut_power()
+        assert [write["seq"] for write in changes("--log", archive, "--from", numbers[0])] == numbers
+
+
+def test_a_mirrors_save_outlasts_a_cut(disk, lab):
+    file = disk.folder / "saved"
+    with connect(lab).follow("balance", file) as feed:
+        last, = deposit(lab, [1000])
+        assert feed.next(60).sequence == last
+        before = file.read_bytes()
+        feed.mirror.save()
+    written = file.read_bytes()
+    disk.cut_power()
+    assert file.read_bytes() == written != before

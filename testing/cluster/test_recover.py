@@ -1,4 +1,5 @@
 """The runbook "Recover from a survivor" of docs/guide/backup.md: no step of it destroys newer data."""
+import os
 import shutil
 import threading
 from contextlib import suppress
@@ -12,10 +13,26 @@ from relay import Relay
 from resp_client import ReplyError
 from test_restore import assert_cluster_holds, deposit, lose_voters, start_voters
 
+ONLY_VOTER_4_KEEPS_LOG = {"retransmit_buffer": "4MiB", "storage.checkpoint_after": "1MiB",
+                          "0-3:storage.retain_log": "1MiB", "0-3:storage.largest_share": 0}
+
 
 @pytest.fixture
 def lab(start_lab):
     return start_lab(6, settings=BRISK)
+
+
+def outrun_voter_4(lab, early):
+    """It returns by a snapshot, which leaves a hole in its log after write `early`."""
+    lab.run("stop", 4)
+
+    def is_outrun():
+        lab.client().pipeline(("PUT", "filler", os.urandom(100_000)) for _ in range(20))
+        return all(lab.info(voter)["oldest_logged_seq"] > early + 100 for voter in range(4))
+
+    eventually(is_outrun)
+    lab.run("start", 4)
+    lab.run("wait", 4)
 
 
 def recover(lab, voter, *account, replicas="none"):

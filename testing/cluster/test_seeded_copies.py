@@ -1,7 +1,10 @@
 """Warm copies that lack a part of the live site's log."""
 import json
 import os
+import shutil
 import subprocess
+
+import pytest
 
 from cluster import SMALL_LOG, STEADY, VOTERS
 from harness import NEEDS_ROOT, comes_true, eventually, open_bug, tidecast
@@ -11,8 +14,10 @@ from test_sites_runbook import await_all, operator, primary  # noqa: F401
 pytestmark = NEEDS_ROOT
 
 
-def test_a_seed_that_was_rolled_past_a_rise_waits_for_the_capacity(operator, tmp_path):  # noqa: F811
-    east, west = operator.sites.values()
+@pytest.fixture
+def uneven(operator, tmp_path):  # noqa: F811
+    """The live site has the memory for a capacity of 32 MiB, and the warm one only for its present 8."""
+    east, _ = operator.sites.values()
     common = tmp_path / "common.toml"
     small = common.read_text()
     common.write_text(small.replace("8MiB", "32MiB"))
@@ -22,26 +27,54 @@ def test_a_seed_that_was_rolled_past_a_rise_waits_for_the_capacity(operator, tmp
     await_all(east, serving=1)
     common.write_text(small)
     operator.shell("tidecast configure west.hosts --out west --memory 8MiB --settings common.toml")
+    return operator
 
-    with subprocess.Popen(east.as_operator("archive", tmp_path / "archive", "--report-every", "50ms"),
+
+def seed(west, backup, *options):
+    tidecast("restore", backup, "--warm", "--data", west.data(0), *options)
+    for voter in VOTERS:
+        if voter:
+            tidecast("init", "--data", west.data(voter))
+        west.copy_files(voter, "*")
+        west.start(voter)
+
+
+def seed_past_a_rise(east, west, folder):
+    """Returns the last write of the seed."""
+    with subprocess.Popen(east.as_operator("archive", folder / "archive", "--report-every", "50ms"),
                           stdout=subprocess.PIPE) as archiver:
         try:
             primary(east).call("PUT", "k", 1)
-            east.command("backup", tmp_path / "seed")
+            east.command("backup", folder / "seed")
             eventually(lambda: east.command("capacity", "32MiB", check=False).returncode == 0)
             last = primary(east).call("PUT", "k", 2)
             eventually(lambda: json.loads(archiver.stdout.readline())["archived_seq"] >= last)
         finally:
             archiver.kill()
     primary(east).call("PUT", "k", 3)
-    tidecast("restore", tmp_path / "seed", "--warm", "--data", west.data(0), "--log", tmp_path / "archive")
-    for voter in VOTERS:
-        if voter:
-            tidecast("init", "--data", west.data(voter))
-        west.copy_files(voter, "*")
-        west.start(voter)
+    seed(west, folder / "seed", "--log", folder / "archive")
+    return last
+
+
+def test_a_seed_that_was_rolled_past_a_rise_waits_for_the_capacity(uneven, tmp_path):
+    east, west = uneven.sites.values()
+    last = seed_past_a_rise(east, west, tmp_path)
     eventually(lambda: west.warns("Copying waits"))
     assert west.info(0)["applied_seq"] == last
+
+
+def test_so_does_one_for_a_live_site_that_has_had_a_partner(uneven, tmp_path):
+    east, west = uneven.sites.values()
+    east.command("backup", tmp_path / "first-seed")
+    seed(west, tmp_path / "first-seed")
+    eventually(lambda: east.command("site", "pair", "--strict", "no", check=False).returncode == 0)
+    east.command("site", "alone", "--partner-is-never-promoted")
+    for voter in VOTERS:
+        uneven.on_host(west, voter, "systemctl stop tidecast")
+        shutil.rmtree(west.data(voter))
+        west.data(voter).with_name("table").unlink(missing_ok=True)
+    seed_past_a_rise(east, west, tmp_path)
+    eventually(lambda: west.warns("Copying waits"))
 
 
 def test_a_copy_that_fell_out_of_the_log_catches_up_by_itself(start_sites):  # noqa: F811

@@ -36,6 +36,19 @@ def start_sites(new_lab, tmp_path):
     return start
 
 
+def strand(live, link, kept):
+    """Cuts the link until the live site's log no longer reaches back to write `kept`."""
+    link("cut")
+    client = live.client()
+
+    def is_trimmed():
+        client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(40)])
+        return all(live.info(voter)["oldest_logged_seq"] > kept + 200 for voter in range(5))
+
+    eventually(is_trimmed)
+    link("heal")
+
+
 def site(lab, *words, **options):
     return tidecast("site", *words, "--server", lab.address(lab.primary()), **options)
 
@@ -199,15 +212,7 @@ def test_a_yielded_site_that_loses_its_primary_still_gives_no_lost_write(start_s
 def test_a_copy_that_outlasts_the_log_says_so_and_can_still_be_promoted(start_sites):
     live, warm, link = start_sites(settings={**STEADY, **SMALL_LOG})
     kept = put_at_both(live, "k")
-    link("cut")
-    client = live.client()
-
-    def is_trimmed():
-        client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(40)])
-        return all(live.info(voter)["oldest_logged_seq"] > kept + 200 for voter in range(5))
-
-    eventually(is_trimmed)
-    link("heal")
+    strand(live, link, kept)
     eventually(lambda: warns(warm, "This copy cannot go on"))
     assert warns(warm, f"this copy ends at {kept}")
     assert "stays live" in refusal(live, "switch")

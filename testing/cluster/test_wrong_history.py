@@ -1,6 +1,5 @@
 """Folders, backups and logs that hold another cluster's history, or an earlier part of this one's."""
 import json
-import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -9,7 +8,7 @@ import pytest
 
 from harness import TIDECAST, eventually, tidecast
 from test_archive import changes
-from test_recover import deposit_on
+from test_recover import ONLY_VOTER_4_KEEPS_LOG, deposit_on, outrun_voter_4
 from test_restore import deposit
 
 
@@ -65,20 +64,11 @@ def test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_bac
 
 @pytest.mark.parametrize("command", ["changes", "restore"])
 def test_each_command_reads_the_log_from_before_a_snapshot(start_lab, tmp_path, command):
-    lab = start_lab(4, settings={"retransmit_buffer": "4MiB", "storage.checkpoint_after": "1MiB",
-                                 "0-3:storage.retain_log": "1MiB", "0-3:storage.largest_share": 0})
+    lab = start_lab(4, settings=ONLY_VOTER_4_KEEPS_LOG)
     deposit(lab, [1000])
     tidecast("backup", "--server", lab.address(0), tmp_path / "backup")
     early = deposit_on(lab, 4, [500, 400]) - 1
-    lab.run("stop", 4)
-
-    def is_outrun():
-        lab.client().pipeline(("PUT", "filler", os.urandom(100_000)) for _ in range(20))
-        return all(lab.info(voter)["oldest_logged_seq"] > early + 100 for voter in range(4))
-
-    eventually(is_outrun)
-    lab.run("start", 4)
-    lab.run("wait", 4)
+    outrun_voter_4(lab, early)
     deposit_on(lab, 4, [0])
     lab.run("stop", 4)
     part = ("--log", lab.node(4)["data"], "--until", early)

@@ -104,6 +104,18 @@ TEST(Liaison, OnlyThePartnersCurrentPrimaryConfirms) {
   EXPECT_EQ(live.liaison.confirmed(), Sequence{});
 }
 
+TEST(Liaison, AStrictSiteWhoseClockIsSixPercentSlowerStillServesNoReadAfterThePromotion) {
+  Primary live(kA, pair_of(true)), warm(kB, pair_of(true));
+  live.hear(warm, kNow);
+  live.hear(warm, kNow);  // This question shows that the live site still counts on its partner.
+  warm.liaison.begin(kNow, {promote});
+  Duration until_promoted{}, until_closed{};
+  while (until_promoted < 2 * kLease && !warm.turn(kNow + until_promoted)) until_promoted += 1ms;
+  while (until_closed < 2 * kLease && !live.liaison.closed(kNow + until_closed)) until_closed += 1ms;
+  EXPECT_LE(until_promoted, kLease);
+  EXPECT_LE(until_closed + longest_proof(kLease), until_promoted * 94 / 100);
+}
+
 TEST(Liaison, AStrictSiteClosesBeforeItsPartnerIsPromotedAndThenYields) {
   Primary live(kA, pair_of(true)), warm(kB, pair_of(true));
   live.hear(warm, kNow);
