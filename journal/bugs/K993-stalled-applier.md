@@ -26,7 +26,7 @@ When the thread lets go, the table catches up from the ring, or from a snapshot.
 - If appliers make no progress of their own for that long, the node does their work for 2 s.
 - Such a node is no longer stuck, so the steward has a rule for it. A voter asks for a restart only while three others serve, since another may serve only thanks to it.
 
-One `Latch` replaces the three kinds of lock that appliers, shards and the sequencer had. A like wait in the groups is left, as [K1140](K1140-stall-within-a-group-s-lock.md).
+One `Latch` replaces the three kinds of lock that appliers, shards and the sequencer had. A like wait in the groups was [K1140](K1140-stall-within-a-group-s-lock.md).
 
 ## Test
 

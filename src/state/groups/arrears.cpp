@@ -1,6 +1,7 @@
 #include "groups/arrears.hpp"
 
 #include <mutex>
+#include <utility>
 
 namespace tidecast::groups {
 
@@ -11,25 +12,27 @@ void Arrears::add(Change change, std::span<const std::uint32_t> roots, Sequence 
     trees.last = std::max(trees.last, by);
     if (trees.changes++ == 0) pool_.marks().late[Marks::of_late(root)].store(Marks::kInArrears);
   }
+  for (int freed = 0; freed < 2 && done_ > 0; ++freed, --done_) changes_.pop_front();
   changes_.push_back(std::move(change));
-  keys_.store(changes_.size(), std::memory_order_release);
+  keys_.store(changes_.size() - done_, std::memory_order_release);
 }
 
 const Arrears::Change* Arrears::oldest() {
-  const std::scoped_lock lock(lock_);
-  return changes_.empty() ? nullptr : &changes_.front();
+  const std::unique_lock lock(lock_, std::try_to_lock);
+  if (!lock) return nullptr;
+  if (const auto root = std::exchange(made_in_, {})) strike_off(*root);
+  return done_ == changes_.size() ? nullptr : &changes_[done_];
 }
 
-void Arrears::on_made(std::uint32_t root) {
-  const std::scoped_lock lock(lock_);
+void Arrears::strike_off(std::uint32_t root) {
   Trees& trees = trees_[Marks::of_late(root)];
   if (--trees.changes == 0) pool_.marks().late[Marks::of_late(root)].store(trees.last.value);
-  std::uint16_t& patterns = changes_.front().patterns;
+  std::uint16_t& patterns = changes_[done_].patterns;
   patterns &= patterns - 1;
   if (patterns != 0) return;
-  changes_.pop_front();
+  ++done_;
   if (twice_limit_ != 0) --twice_limit_;
-  keys_.store(changes_.size(), std::memory_order_release);
+  keys_.store(changes_.size() - done_, std::memory_order_release);
 }
 
 void Arrears::on_turn(Instant now) {
@@ -42,7 +45,8 @@ void Arrears::on_turn(Instant now) {
 
 void Arrears::clear() {
   changes_.clear();
-  keys_ = 0;
+  keys_ = done_ = 0;
+  made_in_.reset();
   for (Trees& trees : trees_) {
     trees.changes = 0;
     trees.last = {};

@@ -30,10 +30,10 @@ class Arrears {
   // `roots` has the tree of each of its patterns.
   void add(Change change, std::span<const std::uint32_t> roots, Sequence by);
 
-  // Null if there is none.
+  // Null if there is none, or if a thread that adds is slow to finish.
   const Change* oldest();
-  // The oldest has been made for the first of its patterns, in that tree.
-  void on_made(std::uint32_t root);
+  // The oldest has been made for the first of its patterns, in that tree. The next oldest() strikes it off.
+  void on_made(std::uint32_t root) { made_in_ = root; }
 
   // Whether further writes should wait. A few of the largest need not. But the limit falls while the arrears
   // last, so that they always come to an end, and it rises again only in the time between them.
@@ -56,11 +56,17 @@ class Arrears {
     Sequence last;  // The latest write that has left them any.
   };
 
+  void strike_off(std::uint32_t root);
+
   Pool& pool_;
   std::array<Trees, Marks::kLate> trees_{};  // Those that share a mark.
   std::atomic<std::size_t> keys_ = 0;
   SpinLock lock_;
   std::deque<Change> changes_;
+  // The first so many have been made. Those who add free them, since freeing can wait for a lock of the
+  // thread that allocated.
+  std::size_t done_ = 0;
+  std::optional<std::uint32_t> made_in_;  // For the thread that takes.
   alignas(kCacheLine) std::atomic<std::size_t> twice_limit_ = 2 * kHighestLimit;
   std::optional<Instant> idle_since_;
 };

@@ -1,7 +1,6 @@
 #include <csignal>
-#include <future>
+#include <thread>
 
-#include "base/test_open_bug.hpp"
 #include "groups/test_book.hpp"
 
 namespace tidecast::groups {
@@ -30,37 +29,66 @@ class GroupsInArrears : public table::TableFileTest {
   std::unique_ptr<Book> book = std::make_unique<Book>(file, Bytes{}, by_account());
 };
 
-TEST_F(GroupsInArrears, AreMadeWithoutWaitingForAWriterThatHasStalled) {
+// Its parameter is whether the writer waits while they are behind. One that does not comes to make them too.
+class StalledWriter : public GroupsInArrears, public testing::WithParamInterface<bool> {};
+
+TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "it puts signals off";
 #endif
   static std::atomic<bool> is_held, has_stopped;
   std::signal(SIGUSR1, [](int) {
-    for (has_stopped = true; is_held;) usleep(100);
+    for (has_stopped = true; is_held;) usleep(20);
     has_stopped = false;
   });
+  const auto await = [](const std::atomic<bool>& flag, bool value) {
+    while (flag != value) usleep(20);
+  };
   std::jthread writer([&](const std::stop_token& stop) {
-    for (int count = 0; !stop.stop_requested(); ++count)
-      count / 1000 % 2 == 0 ? book->put(position(1, count % 1000)) : book->remove(position(1, count % 1000));
-  });
-  expect_open_bug("K1140", [&] {
-    for (int tries = 0; tries < 5000; ++tries) {
-      std::atomic<bool> may_turn = false;
-      const std::future<bool> end = std::async(std::launch::async, [&] {
-        may_turn.wait(false);
-        return book->table.give_annex_a_turn(now);
-      });
-      is_held = true;
-      pthread_kill(writer.native_handle(), SIGUSR1);
-      while (!has_stopped) std::this_thread::yield();
-      may_turn = true;
-      may_turn.notify_one();
-      const bool has_ended = end.wait_for(200ms) == std::future_status::ready;
-      for (is_held = false; has_stopped;) std::this_thread::yield();
-      ASSERT_TRUE(has_ended);
-      std::this_thread::sleep_for(1ms);
+    for (int count = 0; !stop.stop_requested(); ++count) {
+      // Account 2 has no arrears at first, so its changes take blocks of the pool beside those of account 1.
+      const std::string key = position(1 + count / 2000 % 2, count % 1000);
+      if (count % 2000 == 0) book->table.begin_run();
+      count / 1000 % 2 == 0 ? book->put(key) : book->remove(key);
+      while (GetParam() && book->table.is_annex_behind() && !stop.stop_requested()) continue;
     }
   });
+  std::atomic<bool> wants_turns = false;
+  std::jthread node([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(20)) {
+      if (!wants_turns) continue;
+      for (int turn = 0; turn < 4; ++turn) book->table.give_annex_a_turn(now += 1s);
+      wants_turns = false;
+    }
+  });
+  for (int tries = 0; tries < 1000; ++tries) {
+    is_held = true;
+    pthread_kill(writer.native_handle(), SIGUSR1);
+    await(has_stopped, true);
+    wants_turns = true;
+    for (int waits = 0; wants_turns && waits < 200'000; ++waits) usleep(50);
+    const bool has_ended = !wants_turns;
+    is_held = false;
+    await(has_stopped, false);
+    ASSERT_TRUE(has_ended);
+  }
+  writer = {};
+  node = {};
+  catch_up();
+  book->publish();
+  expect_right(1);
+  expect_right(2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Waiting, StalledWriter, testing::Bool());
+
+TEST(Pool, IsNotWaitedForByAThreadThatClaimsIt) {
+  Pool pool;
+  Pool::Claim stalled = pool.try_claim();
+  ASSERT_TRUE(stalled);
+  std::jthread([&] { EXPECT_FALSE(pool.try_claim()); }).join();
+  stalled.reset();
+  std::jthread([&] { EXPECT_TRUE(pool.try_claim()); }).join();
 }
 
 TEST_F(GroupsInArrears, KeepOnlyTheirOwnReadersWaiting) {

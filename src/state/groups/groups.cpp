@@ -109,6 +109,7 @@ bool Groups::change(std::string_view key, bool is_added, Sequence by, Effort& ef
       late_patterns |= 1U << number;
       late_roots[late++] = roots[number];
     } else {
+      const std::scoped_lock lock(roots_[roots[number]].lock);
       effort.work.store(effort.work + change_tree(items[number], roots[number], is_added, by),
                         std::memory_order_relaxed);
     }
@@ -143,15 +144,20 @@ bool Groups::take_turn(Instant now) try {
   return false;
 }
 
+// Any other thread may stall with a lock, so this takes all that a change needs first, or else stops.
 void Groups::catch_up() {
-  const std::scoped_lock lock(catching_up_);
+  const std::unique_lock lock(catching_up_, std::try_to_lock);
+  if (!lock) return;
   ++catch_ups_;
   const std::unique_ptr<Groups, void (*)(Groups*)> end(this, [](Groups* groups) { ++groups->catch_ups_; });
   std::size_t work = 0;
-  while (const Arrears::Change* const change = work < kWorkPerCatchUp ? arrears_.oldest() : nullptr) {
+  for (const Arrears::Change* change = nullptr; (change = arrears_.oldest()) && work < kWorkPerCatchUp;) {
     Item item;
     settings_.patterns[std::countr_zero(change->patterns)].make_item(change->key, item);
     const std::uint32_t root = root_of(item.group(), trees());
+    const std::unique_lock tree(roots_[root].lock, std::try_to_lock);
+    const Pool::Claim claim = tree ? pool_.try_claim() : nullptr;
+    if (!claim) break;
     work += change_tree(item, root, change->is_added, std::nullopt);
     arrears_.on_made(root);
   }
@@ -191,7 +197,6 @@ void Groups::lose_tree(Node& root) {
 
 std::size_t Groups::change_tree(const Item& item, std::uint32_t block, bool is_added,
                                 std::optional<Sequence> by) {
-  const std::scoped_lock lock(roots_[block].lock);
   if (!backlogs_.empty() && backlogs_[block].takes_notes()) {
     backlogs_[block].note(item.text(), is_added);
     if (backlogs_[block].is_due()) merge_backlog(block, false);

@@ -77,7 +77,7 @@ class Groups final : public table::Annex {
   bool change(std::string_view key, bool is_added, Sequence by, Effort& effort);
   bool puts_off(std::uint32_t root, Effort& effort) const;
   void catch_up();
-  // Returns its work.
+  // Needs the lock of its root. Returns its work.
   std::size_t change_tree(const Item& item, std::uint32_t block, bool is_added, std::optional<Sequence> by);
   bool edit_group(Node& root, const Item& item, bool is_added, TreeEdit& tree);
   bool looks_sound(std::uint64_t piece) const;

@@ -1,7 +1,5 @@
 #include "groups/pool.hpp"
 
-#include <mutex>
-
 #include "base/error.hpp"
 
 namespace tidecast::groups {
@@ -34,15 +32,31 @@ void Pool::release(const Node& node) {
   if (node.block) give_back(*node.block);
 }
 
+Pool::Claim Pool::try_claim() {
+  if (!lock_.try_lock()) return nullptr;
+  claimant_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  return Claim(this);
+}
+
+void Pool::EndClaim::operator()(Pool* pool) const {
+  pool->claimant_.store({}, std::memory_order_relaxed);
+  pool->lock_.unlock();
+}
+
+std::unique_lock<SpinLock> Pool::lock_unless_claimed() {
+  if (claimant_.load(std::memory_order_relaxed) == std::this_thread::get_id()) return {};
+  return std::unique_lock(lock_);
+}
+
 std::uint32_t Pool::take() {
-  const std::scoped_lock lock(lock_);
+  const auto lock = lock_unless_claimed();
   require(used_ < blocks_, "spare blocks cover the changes that are under way");
   ++used_;
   return free_.block == 0 ? touched_++ : std::exchange(free_, next_of(free_)).block;
 }
 
 void Pool::give_back(std::uint32_t block) {
-  const std::scoped_lock lock(lock_);
+  const auto lock = lock_unless_claimed();
   free_ = write(block, 0, Kind::free, free_, {});
   --used_;
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
+
 #include "groups/region.hpp"
 #include "groups/spin_lock.hpp"
 
@@ -11,6 +14,10 @@ struct Damage : std::exception {};
 // Stores nodes in blocks, and knows which blocks are free. Several threads may store different nodes at once.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): what changes has its own line.
 class Pool {
+  struct EndClaim {
+    void operator()(Pool* pool) const;
+  };
+
  public:
   struct State {
     Link free;                  // Each free block names the next.
@@ -29,12 +36,18 @@ class Pool {
   std::uint32_t touched() const { return touched_.load(std::memory_order_relaxed); }
   std::uint32_t used() const { return used_.load(std::memory_order_relaxed); }
 
+  // While it lasts, this thread never waits for the pool, and the others do. Empty if another is slow to let
+  // go.
+  using Claim = std::unique_ptr<Pool, EndClaim>;
+  Claim try_claim();
+
   // The caller leaves enough blocks for these two. A node keeps the first block that it is given.
   std::uint32_t seat(Node& node) { return node.block ? *node.block : node.block.emplace(take()); }
   Link store(Node& node, std::uint32_t version);
   void release(const Node& node);
 
  private:
+  std::unique_lock<SpinLock> lock_unless_claimed();
   std::uint32_t take();
   void give_back(std::uint32_t block);
   void give_back_all(Link chain);
@@ -47,6 +60,7 @@ class Pool {
   Region region_;
 
   alignas(kCacheLine) SpinLock lock_;
+  std::atomic<std::thread::id> claimant_;
   Link free_;
   std::atomic<std::uint32_t> touched_ = 0, used_ = 0;
 };
