@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
- * Writes that are applied exactly once, and reads that never go back in time.
+ * Writes that are never applied twice, and reads that never go back in time without a `discarded` refusal first.
  *
  * <p>Threads may share it. Their writes go through one pipeline, but "pending" means those of the calling thread,
  * which alone gets their outcomes.

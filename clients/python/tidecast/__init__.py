@@ -1,4 +1,7 @@
-"""A client for Tidecast: writes that are applied exactly once, and reads that never go back in time."""
+"""A client for Tidecast.
+
+Its writes are never applied twice, and its reads never go back in time without a `discarded` refusal first.
+"""
 from .client import Client
 from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, Refused, Unavailable
 from .feed import Change, ChangeEvent, ChangeFeed, Kind, Mirror, Update, UpdateEvent, ValueFeed
