@@ -1,6 +1,9 @@
 """Who may touch which keys, who did, and exports of a prefix, on a cluster with passwords and TLS."""
 import json
+import re
 import threading
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import redis
@@ -90,6 +93,17 @@ def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811
                  "a login failed"]:
         eventually(lambda: line in lab.log(0))
     assert "guess" not in lab.log(0) and "\nname" not in lab.log(0)
+
+
+def test_so_is_each_command_that_the_guide_reserves_for_an_admin(lab, connect):  # noqa: F811
+    arguments = {"HANDOVER": "0", "STOPLOCK": "7 3", "CAPACITY": "1", "RETIRE": "4", "SITE": "SWITCH",
+                 "ONCENAMES": "", "SNAPSHOT": "NONSENSE", "CHANGES": "NEXT RAW"}
+    guide = (Path(__file__).parents[2] / "docs/guide/security.md").read_text()
+    row, = re.findall(r"(?m)^\| `admin` \|(.*)", guide)
+    for command in sorted(set(re.findall("`([A-Z]+)`", row)) - {"RAW"}):
+        with suppress(redis.ResponseError):
+            connect("ops").execute_command(command, *arguments[command].split())
+        eventually(lambda: f"user 'ops' runs {command}" in lab.log(0), 10)
 
 
 def test_each_user_s_first_raw_changes_are_logged_wherever_they_start(lab, connect):  # noqa: F811

@@ -84,6 +84,7 @@ Wait Session::stop_lock(Words words) {
   const std::uint64_t caller = to_number(words[1], "a caller's number", 0, kMaxSequence);
   std::optional<NodeId> node;
   if (words.size() == 3) node = to_number(words[2], "a voter's number", 0, kVoters - 1);
+  if (!log_command(words)) return Wait::later;
   const Instant now = Clock::now();
   const auto others = context_.services.stop_locks.exchange(caller, node, now);
   Encoder out = replies_.next();
