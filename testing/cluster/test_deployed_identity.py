@@ -95,3 +95,20 @@ def test_a_repeated_cluster_new_draws_no_other_prefix(tmp_path):
     prefix = (tmp_path / "site/cluster.prefix").read_text()
     assert "already names a cluster" in tidecast(*command, cwd=tmp_path, check=False).stderr
     assert (tmp_path / "site/cluster.prefix").read_text() == prefix
+
+
+def test_status_says_why_an_empty_voter_with_half_an_id_holds_up_a_start(deploy):  # noqa: F811
+    cluster = deploy(settings=STEADY)
+    whole = cluster.id()
+    kill(cluster, cluster.nodes)
+    shutil.rmtree(cluster.data(2))
+    settings = cluster.etc(2) / "node.toml"
+    settings.write_text(settings.read_text().replace(whole, whole[:8]))
+    for voter in VOTERS:
+        cluster.start(voter)
+
+    def advice():
+        return cluster.command("status", check=False).stdout
+
+    eventually(lambda: "Node 2 says: this node is empty" in advice())
+    assert "they elect a primary" not in advice()

@@ -206,6 +206,27 @@ def test_only_the_list_gives_a_host_its_address(site):
     assert "0.0.0.0" not in (site.out / "node-0/node.toml").read_text()
 
 
+def test_nor_do_the_common_settings(site, tmp_path):
+    (tmp_path / "common.toml").write_text("[clients]\nlisten = '0.0.0.0:7400'\n")
+    for node in range(7):
+        (site.out / f"node-{node}.toml").write_text(f"[clients]\nadvertise = '10.0.0.{node + 1}:7400'\n")
+    before = site.files()
+    refusal = site.configure("1234567", "--settings", tmp_path / "common.toml")
+    assert "common.toml sets clients.listen" in refusal
+    assert site.files() == before
+
+
+def test_a_run_that_would_undo_an_edit_changes_nothing_and_its_advice_works(site):
+    settings, restored = site.out / "node-1/node.toml", "2222222222222222"
+    settings.write_text("ring_frames = 4096\n" + settings.read_text())
+    before = site.files()
+    assert "would undo its ring_frames." in site.configure("1234567", "--cluster", restored)
+    assert site.files() == before
+    (site.out / "node-1.toml").write_text("ring_frames = 4096\n")
+    assert site.configure("1234567", "--cluster", restored) == ""
+    assert restored in settings.read_text() and "4096" in settings.read_text()
+
+
 def test_no_certificate_outlasts_its_authority(site):
     def sign_authority_for(days):
         renewed = run("openssl", "x509", "-in", "ca.pem", "-signkey", "ca.key", "-days", days, cwd=site.out)

@@ -161,9 +161,12 @@ def test_the_way_back_works_after_every_step_of_the_upgrade(monkeypatch, tmp_pat
         hosts.deploy()
         put(b"before")
         hosts.command("backup", tmp_path / "backup", "--server", f"{hosts.ip(5)}:7400")
+        cluster_id = hosts.id()
+        shutil.copytree(hosts.site, tmp_path / "site", symlinks=True)
         use(TIDECAST)
+        shutil.rmtree(hosts.data(2))  # A disk that is lost meanwhile stops nothing.
+        configure("--cluster", cluster_id)
         assert start_and_read() == b"before"
-        configure("--cluster", hosts.id())
         put(b"after")
 
         use(OLDER)
@@ -172,7 +175,10 @@ def test_the_way_back_works_after_every_step_of_the_upgrade(monkeypatch, tmp_pat
             older("restore", tmp_path / "backup", "--data", hosts.data(node))
             run("chown", "-R", NOBODY, hosts.data(node))
         hosts.data(5).with_name("cluster").unlink()
-        configure("--cluster", (hosts.site / "cluster.prefix").read_text().strip())
+        shutil.rmtree(hosts.site)
+        shutil.move(tmp_path / "site", hosts.site)
+        for node in hosts.nodes:
+            hosts.copy_files(node, "*")
         for node in VOTERS:
             hosts.start(node)
         configure("--cluster", hosts.id())

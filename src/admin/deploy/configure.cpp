@@ -37,7 +37,7 @@ constexpr std::string_view kHostUser = "host-status";
 constexpr std::array kShared{"cluster.key", "passwords", "ca.pem", "host-status.password", "host-status.env"};
 // Only a voter's folder links to these.
 constexpr const char *kPartnerPassword = "partner.password", *kPartnerAuthority = "partner-ca.pem";
-constexpr const char* kPartnerSettings = "partner.toml";
+constexpr const char *kPartnerSettings = "partner.toml", *kPrefixFile = "cluster.prefix";
 constexpr std::string_view kPartnersMark =
     "# The next one is the partner's, and `configure --partner` replaces it.\n";
 constexpr const char* kSubject = "Tidecast node ";
@@ -103,22 +103,22 @@ void require_no_lost_secret(const fs::path& folder, bool has_nodes) {
 }
 
 // Empty if it is not known: a key that is already here may be that of a cluster which drew its own id.
-std::string settle_prefix(const fs::path& folder, const std::string& cluster) {
-  const fs::path file = folder / "cluster.prefix";
-  if (const auto id = parse_cluster_id(cluster)) {
-    replace_file(file, to_string(*id) + "\n");
-  } else if (!cluster.empty() && cluster != "new") {
+std::string choose_prefix(const fs::path& folder, const std::string& cluster) {
+  const fs::path file = folder / kPrefixFile;
+  if (const auto id = parse_cluster_id(cluster)) return to_string(*id);
+  if (!cluster.empty() && cluster != "new")
     fail("--cluster must be `new`, or the 16 hex digits of the id that `tidecast status` shows");
-  } else if (cluster == "new" && fs::exists(file)) {
+  if (!fs::exists(file)) {
+    const bool is_new = cluster == "new" || !fs::exists(folder / "cluster.key");
+    return is_new ? random_hex().substr(0, kClusterPrefixDigits) : "";
+  }
+  if (cluster == "new") {
     fail(
         "{} already names a cluster, which new nodes would no longer join. Leave out --cluster, or delete "
         "that file if you are founding another cluster",
         file.string());
-  } else if (cluster == "new" || (!fs::exists(file) && !fs::exists(folder / "cluster.key"))) {
-    replace_file(file, random_hex().substr(0, kClusterPrefixDigits) + "\n");
   }
   std::string prefix;
-  if (!fs::exists(file)) return prefix;
   std::istringstream(std::string(without_byte_order_mark(read_file(file)))) >> prefix;
   if (!is_cluster_prefix(prefix))
     fail("{} is damaged: give --cluster with the id that `tidecast status` shows", file.string());
@@ -163,7 +163,19 @@ fs::path own_settings_of(const fs::path& site, NodeId node) {
   return site / fmt::format("node-{}.toml", node);
 }
 
-toml::table settings_of(const Host& host, const Options& options, const toml::table& common) {
+toml::table read_overrides(const fs::path& file) {
+  toml::table overrides = config::parse_file(file);
+  if (overrides.at_path("clients.listen"))
+    fail("{} sets clients.listen, which the list of hosts gives", file.string());
+  return overrides;
+}
+
+// The settings that go to several nodes.
+struct Common {
+  toml::table of_voters, of_all;
+};
+
+toml::table settings_of(const Host& host, const Options& options, const Common& common) {
   if (host.interface.empty() && options.interface.empty())
     fail("give --interface, or name the interface of {} after its address", host.name);
   toml::table settings{{"key_file", "cluster.key"},
@@ -176,16 +188,11 @@ toml::table settings_of(const Host& host, const Options& options, const toml::ta
                                                {"tls_key", "node.key"}}}};
   if (host.node < kVoters) settings.insert("data", "/var/lib/tidecast/data");
   if (host.node >= kVoters) settings.insert("cluster_file", "/var/lib/tidecast/cluster");
-  if (host.node < kVoters && fs::exists(options.folder / kPartnerSettings))
-    lay_over(settings, config::parse_file(options.folder / kPartnerSettings));
+  if (host.node < kVoters) lay_over(settings, common.of_voters);
   if (!options.cores.empty()) lay_over(settings, deal_cores(options.cores, host.node < kVoters));
-  lay_over(settings, common);
-  if (const fs::path own = own_settings_of(options.folder, host.node); fs::exists(own)) {
-    const toml::table overrides = config::parse_file(own);
-    if (overrides.at_path("clients.listen"))
-      fail("{} sets clients.listen, which the list of hosts gives", own.string());
-    lay_over(settings, overrides);
-  }
+  lay_over(settings, common.of_all);
+  if (const fs::path own = own_settings_of(options.folder, host.node); fs::exists(own))
+    lay_over(settings, read_overrides(own));
   settings.insert_or_assign("node", host.node);
   settings.insert_or_assign("interface", host.interface.empty() ? options.interface : host.interface);
   return settings;
@@ -375,9 +382,11 @@ void require_no_inherited_certificate(const std::vector<Host>& hosts, const fs::
   }
 }
 
-void require_no_lost_edit(const Host& host, const Options& options, const toml::table& common) {
+void require_no_lost_edit(const Host& host, const Options& options, const Common& common) {
   const fs::path file = folder_of(options.folder, host.node) / "node.toml";
-  const std::vector<std::string> undone = edits_undone(file, settings_of(host, options, common));
+  std::vector<std::string> undone = edits_undone(file, settings_of(host, options, common));
+  // Moving this one to the node's own file would tie that node to the old cluster.
+  if (!options.cluster.empty()) std::erase(undone, "cluster_prefix");
   if (undone.empty()) return;
   fail(
       "{} may have been edited, and this would undo its {}. Put that node's own settings in {}, or undo the "
@@ -385,7 +394,7 @@ void require_no_lost_edit(const Host& host, const Options& options, const toml::
       file.string(), fmt::join(undone, ", "), own_settings_of(options.folder, host.node).string());
 }
 
-void write_node(const Host& host, const Options& options, const toml::table& common,
+void write_node(const Host& host, const Options& options, const Common& common,
                 const Certified& authority) {
   const fs::path folder = folder_of(options.folder, host.node);
   // Settings that are refused leave the old ones. Which cores the host has, only `serve --check` can tell.
@@ -422,7 +431,8 @@ std::string environment(const std::vector<Host>& hosts, std::string_view user, c
 }  // namespace
 
 void configure(const std::vector<Host>& hosts, const Options& options) {
-  toml::table common = options.settings.empty() ? toml::table{} : config::parse_file(options.settings);
+  Common common;
+  if (!options.settings.empty()) common.of_all = read_overrides(options.settings);
   const fs::path folder = fs::absolute(options.folder);
   ::umask(S_IRWXG | S_IRWXO);
   fs::create_directories(folder);
@@ -430,23 +440,29 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   require_no_other_copies(folder);
   const bool has_nodes = !numbered_addresses(folder).empty();
   require_no_lost_secret(folder, has_nodes);
-  const auto partner =
-      options.partner.empty() ? std::nullopt : std::optional(partner_settings(folder, options.partner));
-  if (const std::string prefix = settle_prefix(folder, options.cluster); !prefix.empty())
-    common.insert("cluster_prefix", prefix);
+  const bool has_partner = !options.partner.empty();
+  if (has_partner) {
+    common.of_voters = partner_settings(folder, options.partner);
+  } else if (fs::exists(folder / kPartnerSettings)) {
+    common.of_voters = config::parse_file(folder / kPartnerSettings);
+  }
+  const std::string prefix = choose_prefix(folder, options.cluster);
+  if (!prefix.empty()) common.of_all.insert("cluster_prefix", prefix);
+  for (const Host& host : hosts) require_no_lost_edit(host, options, common);
+
+  if (!prefix.empty()) replace_file(folder / kPrefixFile, prefix + "\n");
   for (const Host& host : hosts) fs::create_directory(folder_of(folder, host.node));
-  if (partner && !has_nodes) share_secrets(folder, options.partner);
+  if (has_partner && !has_nodes) share_secrets(folder, options.partner);
   make_missing_secrets(folder);
-  if (partner) introduce_partner(folder, options.partner, *partner);
+  if (has_partner) introduce_partner(folder, options.partner, common.of_voters);
   link_shared_files(folder);
   const Certified authority{read_file(folder / "ca.pem"), read_file(folder / "ca.key")};
   require_no_inherited_certificate(hosts, folder, authority);
-  for (const Host& host : hosts) require_no_lost_edit(host, options, common);
   for (const Host& host : hosts) write_node(host, options, common, authority);
   write_file(folder / "ops.env", environment(hosts, "ops", folder));
   write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
-  tell_of_prefix(common);
-  if (partner) tell_of_other_users(folder, options.partner);
+  tell_of_prefix(common.of_all);
+  if (has_partner) tell_of_other_users(folder, options.partner);
 }
 
 }  // namespace tidecast::deploy

@@ -1,6 +1,7 @@
 // The state of a whole cluster, as one node has heard it.
 #pragma once
 
+#include <map>
 #include "base/types.hpp"
 #include "client/connection.hpp"
 #include "status/sites.hpp"
@@ -79,6 +80,7 @@ struct Survey {
   std::optional<Sites> sites;
   std::vector<NodeStatus> nodes;  // By number. Unless partial, every voter is here, heard or not.
   std::vector<NodeStatus> apart;  // Without a primary: those that only other servers hear.
+  std::map<NodeId, std::string> outsiders;  // And why each other voter that has no cluster joins none.
 
   // Whether the node that was asked is a machine which was retired or replaced. It hears nobody.
   bool is_from_replaced_voter() const;
