@@ -394,8 +394,7 @@ void require_no_lost_edit(const Host& host, const Options& options, const Common
       file.string(), fmt::join(undone, ", "), own_settings_of(options.folder, host.node).string());
 }
 
-void write_node(const Host& host, const Options& options, const Common& common,
-                const Certified& authority) {
+void write_node(const Host& host, const Options& options, const Common& common, const Certified& authority) {
   const fs::path folder = folder_of(options.folder, host.node);
   // Settings that are refused leave the old ones. Which cores the host has, only `serve --check` can tell.
   write_file(folder / "node.toml.new", with_checksum(settings_of(host, options, common)));

@@ -59,7 +59,8 @@ std::string no_primary(const Survey& survey) {
   }
   if (joined >= kMajority) return "Enough joined voters were heard for an election: see their logs.";
   if (missing.empty() && !survey.outsiders.empty())
-    return "An election needs 3 joined voters or all 5, and not all have joined this cluster." + how_to_save(survey);
+    return "An election needs 3 joined voters or all 5, and not all have joined this cluster." +
+           how_to_save(survey);
   if (missing.empty())
     return "All five voters are heard, and they elect a primary unless three are empty, or one is and none "
            "has a log." +
@@ -193,7 +194,8 @@ std::vector<std::string> warnings(const Survey& survey) {
   if (survey.sites) std::ranges::copy(warnings(*survey.sites), std::back_inserter(found));
   if (!survey.membership.empty())
     found.push_back(fmt::format("Node {} says: {}.", survey.asked, survey.membership));
-  for (const auto& [node, reason] : survey.outsiders) found.push_back(fmt::format("Node {} says: {}.", node, reason));
+  for (const auto& [node, reason] : survey.outsiders)
+    found.push_back(fmt::format("Node {} says: {}.", node, reason));
   if (survey.is_importing) {
     found.emplace_back(
         "An import is unfinished, so missing keys are refused. If it has stopped, run it again to resume. "

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+
 #include "base/types.hpp"
 #include "client/connection.hpp"
 #include "status/sites.hpp"
@@ -78,8 +79,8 @@ struct Survey {
   std::string cluster;     // Empty until the node is a member of one.
   std::string membership;  // What is wrong with it, as the node that was asked sees it.
   std::optional<Sites> sites;
-  std::vector<NodeStatus> nodes;  // By number. Unless partial, every voter is here, heard or not.
-  std::vector<NodeStatus> apart;  // Without a primary: those that only other servers hear.
+  std::vector<NodeStatus> nodes;            // By number. Unless partial, every voter is here, heard or not.
+  std::vector<NodeStatus> apart;            // Without a primary: those that only other servers hear.
   std::map<NodeId, std::string> outsiders;  // And why each other voter that has no cluster joins none.
 
   // Whether the node that was asked is a machine which was retired or replaced. It hears nobody.

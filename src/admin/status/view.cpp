@@ -34,7 +34,8 @@ Survey combine(std::vector<Survey> surveys) {
   std::set<std::pair<NodeId, Held>> known;
   for (const NodeStatus* node : view.holders()) known.emplace(node->node, node->held);
   for (const Survey& other : surveys) {
-    if (other.asked < kVoters && other.asked != view.asked && other.cluster.empty() && !other.membership.empty())
+    if (other.asked < kVoters && other.asked != view.asked && other.cluster.empty() &&
+        !other.membership.empty())
       view.outsiders.emplace(other.asked, other.membership);
     for (const NodeStatus* node : other.holders()) {
       const bool is_replaced = node->node == other.asked && other.is_from_replaced_voter();
