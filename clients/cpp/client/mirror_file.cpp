@@ -8,8 +8,8 @@
 
 #include <fstream>
 
+#include "base/appender.hpp"
 #include "base/error.hpp"
-#include "base/fd.hpp"
 #include "base/start_thread.hpp"
 
 namespace tidecast::client {
@@ -132,18 +132,12 @@ void save_mirror(const fs::path& file, const Prefixes& prefixes, const Contribut
   const std::string draft = file.string() + ".new";
   lock.take(draft, stop);
   ::unlink(draft.c_str());
-  const Fd fd = open_file(draft, O_WRONLY | O_CREAT | O_EXCL);
-  const Sink sink = [&](Bytes bytes) {
-    while (!bytes.empty()) {
-      const ssize_t done = TEMP_FAILURE_RETRY(::write(fd.get(), bytes.data(), bytes.size()));
-      if (done < 0) fail_errno("cannot write {}", draft);
-      bytes = bytes.subspan(done);
-    }
-  };
+  Appender output(open_file(draft, O_WRONLY | O_APPEND | O_CREAT | O_EXCL), file);
   try {
-    write_mirror(sink, prefixes, contribute);
-    if (::fsync(fd.get()) != 0) fail_errno("cannot sync {}", draft);
-    if (::rename(draft.c_str(), file.c_str()) != 0) fail_errno("cannot replace {}", file.string());
+    write_mirror([&](Bytes bytes) { output.append(bytes); }, prefixes, contribute);
+    output.publish(draft, [&] {
+      if (::rename(draft.c_str(), file.c_str()) != 0) fail_errno("cannot replace {}", file.string());
+    });
   } catch (...) {
     ::unlink(draft.c_str());
     throw;

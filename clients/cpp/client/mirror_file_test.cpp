@@ -34,6 +34,19 @@ TEST(MirrorFile, ASaverThatWaitsForItsTurnCanBeStopped) {
   expect_a_second_saver_to_give_up(8s, stop.get_token());
 }
 
+TEST(MirrorFile, ASaveWhoseDraftWasCutReplacesNothing) {
+  const Scratch scratch{"/dev/shm"};
+  const std::filesystem::path file = scratch.path() / "mirror";
+  const Prefixes prefixes(std::vector<std::string>{"a"});
+  save_mirror(file, prefixes, [](const Sink&) { return Standing{.unchanged_since = {7}}; });
+  const auto cut = [&](const Sink&) {
+    std::filesystem::resize_file(file.string() + ".new", 0);
+    return Standing{};
+  };
+  EXPECT_THROW(save_mirror(file, prefixes, cut), Error);
+  EXPECT_EQ(load_mirror(file, prefixes)->standing.unchanged_since.value, 7U);
+}
+
 TEST(MirrorFile, NoSaverWaitsForEverForOneThatHasStalled) { expect_a_second_saver_to_give_up(40s, {}); }
 
 }  // namespace

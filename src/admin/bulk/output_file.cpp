@@ -22,13 +22,14 @@ bool rename_unless_taken(const fs::path& from, const fs::path& to) {
 
 OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)), may_replace_(replace) {
   if (path_ == "-") {
-    fd_ = Fd(::dup(STDOUT_FILENO));
+    file_ = Appender(Fd(::dup(STDOUT_FILENO)), path_);
     return;
   }
   require_free_name();
   partial_ = path_.string() + ".partial-XXXXXX";
-  fd_ = Fd(::mkostemp(partial_.data(), O_CLOEXEC));
-  if (!fd_) fail_errno("cannot create {}", path_.string());
+  Fd fd(::mkostemp(partial_.data(), O_APPEND | O_CLOEXEC));
+  if (!fd) fail_errno("cannot create {}", path_.string());
+  file_ = Appender(std::move(fd), path_);
 }
 
 OutputFile::~OutputFile() {
@@ -43,38 +44,34 @@ void OutputFile::require_free_name() const {
 }
 
 void OutputFile::write(std::string_view bytes) {
-  size_ += bytes.size();
-  while (!bytes.empty()) {
-    const ssize_t done = ::write(fd_.get(), bytes.data(), bytes.size());
-    if (done < 0) fail_errno("cannot write {}", path_.string());
-    bytes.remove_prefix(done);
-  }
+  file_.append(to_bytes(bytes));
   if (!partial_.empty()) write_behind();
 }
 
 // One sync of gigabytes at the end would hold up the log of a voter that shares the disk.
 void OutputFile::write_behind() {
   constexpr std::uint64_t kStep = 4 << 20;
-  for (; size_ - flushing_ >= kStep; flushing_ += kStep) {
+  for (; file_.size() - flushing_ >= kStep; flushing_ += kStep) {
     const std::uint64_t earlier = flushing_ - std::min(flushing_, kStep);
-    if (::sync_file_range(fd_.get(), earlier, kStep, SYNC_FILE_RANGE_WAIT_BEFORE) != 0 ||
-        ::sync_file_range(fd_.get(), flushing_, kStep, SYNC_FILE_RANGE_WRITE) != 0) {
+    if (::sync_file_range(file_.fd(), earlier, kStep, SYNC_FILE_RANGE_WAIT_BEFORE) != 0 ||
+        ::sync_file_range(file_.fd(), flushing_, kStep, SYNC_FILE_RANGE_WRITE) != 0) {
       fail_errno("cannot write {}", path_.string());
     }
-    ::posix_fadvise(fd_.get(), earlier, kStep, POSIX_FADV_DONTNEED);
+    ::posix_fadvise(file_.fd(), earlier, kStep, POSIX_FADV_DONTNEED);
   }
 }
 
 void OutputFile::commit() {
   if (partial_.empty()) return;
-  if (::fsync(fd_.get()) != 0) fail_errno("cannot sync {}", path_.string());
-  require_free_name();  // Minutes may have passed.
-  if (may_replace_) {
-    fs::rename(partial_, path_);
-  } else if (!rename_unless_taken(partial_, path_)) {
-    if (errno == EEXIST) require_free_name();
-    fail_errno("cannot create {}", path_.string());
-  }
+  file_.publish(partial_, [&] {
+    require_free_name();  // Minutes may have passed.
+    if (may_replace_) {
+      fs::rename(partial_, path_);
+    } else if (!rename_unless_taken(partial_, path_)) {
+      if (errno == EEXIST) require_free_name();
+      fail_errno("cannot create {}", path_.string());
+    }
+  });
   partial_.clear();
   wal::sync_folder(fs::absolute(path_).parent_path());
 }

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "base/fd.hpp"
+#include "base/appender.hpp"
 
 namespace tidecast::bulk {
 
@@ -25,8 +25,7 @@ class OutputFile {
   std::filesystem::path path_;
   bool may_replace_;
   std::string partial_;  // Empty for standard output, and once committed.
-  Fd fd_;
-  std::uint64_t size_ = 0;
+  Appender file_;
   std::uint64_t flushing_ = 0;  // The disk has been given everything before this.
 };
 

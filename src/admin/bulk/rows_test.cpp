@@ -472,6 +472,19 @@ TEST(OutputFile, LeavesAFileThatAppearedWhileItWasWritten) {
   EXPECT_EQ(read_file(scratch / "rows"), (Pairs{{"a", "1"}}));
 }
 
+TEST(OutputFile, OneWhoseDraftWasCutReplacesNothing) {
+  const Scratch scratch;
+  std::ofstream(scratch / "rows") << "key,value\na,1\n";
+  OutputFile output(scratch / "rows", true);
+  output.write("key,value\n");
+  for (const auto& file : std::filesystem::directory_iterator(scratch.path())) {
+    if (file.path().filename() != "rows") std::filesystem::resize_file(file, 0);
+  }
+  output.write("b,2\n");
+  EXPECT_THAT([&] { output.commit(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("cut")));
+  EXPECT_EQ(read_file(scratch / "rows"), (Pairs{{"a", "1"}}));
+}
+
 TEST(OutputFile, OfSeveralThatEndAtOnceOneGetsTheName) {
   constexpr int kRivals = 4;
   const Scratch scratch;
