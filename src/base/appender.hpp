@@ -29,7 +29,8 @@ class Appender {
     }
   }
 
-  // Syncs the file, which is now called `draft`, and has `rename` give it its lasting name only if it is whole.
+  // Syncs the file, which is now called `draft`, and has `rename` give it its lasting name only if it is
+  // whole.
   void publish(const std::filesystem::path& draft, auto rename) const {
     if (::fsync(fd()) != 0) fail_errno("cannot sync {}", name_);
     std::error_code error;
