@@ -81,9 +81,20 @@ def test_an_order_for_a_vacant_seat_does_not_pass_for_a_retirement(start_lab):
     tidecast(*advice(lab))
     lab.run("wait", "0-3,5")
     assert "nothing was retired" in refusal(lab, 4)
-    reply = lab.client(0).call("RETIRE", 4)
-    with open_bug("K1215"):
-        assert reply != 1
+    assert "nothing was retired" in str(lab.client(0).call("RETIRE", 4))
+
+
+def test_a_connection_is_told_of_each_retirement_once(start_lab):
+    lab = start_lab(5)
+    lose_voter_4(lab)
+    start_without(lab, 4)
+    advice(lab)
+    client = lab.client(0)
+    assert client.call("RETIRE", 4) == 0
+    for voter in range(1, 4):
+        assert lab.client(voter).call("RETIRE", 4) == 0
+    eventually(lambda: client.call("RETIRE", 4) == 1)
+    eventually(lambda: "nothing was retired" in str(client.call("RETIRE", 4)))
 
 
 def test_a_new_machine_fills_a_seat_whose_retirement_is_still_opening(start_lab):

@@ -79,7 +79,8 @@ void Nemesis::order_retirement(std::bitset<kVoters> voters) {
   for (Machine& each : cluster_.machines) {
     if (!is_active_ || each.node >= kVoters || !each.process || each.process->is_paused()) continue;
     try {
-      each.process->peer().retire_voters(each.process->clock().now(), voters);
+      std::optional<Tenures> before;
+      each.process->peer().retire_voters(each.process->clock().now(), voters, before);
     } catch (const Error& refusal) {
       world_.note("node {}: retires nobody: {}", each.node, refusal.what());
     }

@@ -23,12 +23,15 @@ class RetiredVoters : public Directed {
     std::bitset<kVoters> voters;
     for (const NodeId voter : lost) voters[voter] = true;
     bool is_done = true;
-    for (const NodeId voter : told)
-      is_done &= process(voter).peer().retire_voters(process(voter).clock().now(), voters);
+    for (const NodeId voter : told) {
+      Process& each = process(voter);
+      is_done &= each.peer().retire_voters(each.clock().now(), voters, orders[{&each, voters.to_ulong()}]);
+    }
     return is_done;
   }
   void retire(Nodes told, Nodes lost) {
     run_until([&] { return tell(told, lost); });
+    orders.clear();
   }
   void expect_refusal(NodeId told, Nodes lost, const std::string& why) {
     EXPECT_THAT([&] { tell({told}, lost); }, testing::ThrowsMessage<Error>(HasSubstr(why)));
@@ -61,6 +64,8 @@ class RetiredVoters : public Directed {
     const std::uint64_t before = count(Event::acknowledged_write);
     run_until([&] { return count(Event::acknowledged_write) > before + 10; });
   }
+
+  std::map<std::pair<Process*, std::uint64_t>, std::optional<Tenures>> orders;  // That are being repeated.
 };
 
 TEST_F(RetiredVoters, FourServeWithoutTheFifthOnlyOnceAllAreTold) {
@@ -303,6 +308,34 @@ TEST_F(RetiredVoters, AnOrderIsDoneOnlyOnceItsTenureIsOnTheDisk) {
   step_until([&] { return tell({0, 1, 2, 3}, {4}); });
   for (const NodeId voter : {0, 1, 2, 3})
     EXPECT_EQ(machine(voter).folder.promise.newest[4], replication::retiring(0));
+}
+
+TEST_F(RetiredVoters, AnOrderThatCrossesAnOrdinaryElectionIsNotDone) {
+  start();
+  cut_power({0, 1, 2, 3});
+  retire({0, 1, 2, 3}, {4});
+  await_writes();
+  const NodeId primary = cluster().primary()->node, other = (primary + 1) % 4;
+  kill(primary);
+  step_until([&] { return !process(other).peer().primary(process(other).clock().now()); });
+  trial->run_for(kTimeout / 4);
+  ASSERT_FALSE(tell({other}, {4}));
+  await_writes();
+  expect_refusal(other, {4}, "nothing was retired");
+}
+
+TEST_F(RetiredVoters, AnOrderIsDoneThoughItIsRepeatedInAnElectionOrOnceTheSeatIsFilled) {
+  start();
+  cut_power({0, 1, 2, 3});
+  tell({0, 1, 2, 3}, {4});
+  await_writes();
+  const NodeId successor = (cluster().primary()->node + 1) % 4;
+  cluster().primary()->hand_over(successor);
+  step_until([&] { return !log(successor).is_epoch_open(); });
+  EXPECT_FALSE(tell({successor}, {4}));
+  machine(4).folder = {};
+  trial->settle();
+  EXPECT_TRUE(tell({0, 1, 2, 3}, {4}));
 }
 
 TEST_F(RetiredVoters, AnOpeningThatWaitsForADiskRetiresNobody) {

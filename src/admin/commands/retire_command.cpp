@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <list>
 #include <thread>
 
 #include "cli/command.hpp"
@@ -40,7 +41,7 @@ void retire(const ServerOptions& options, const std::set<NodeId>& lost) {
       fail("nothing was retired, because {}", *obstacle);
   }
 
-  std::vector<client::Connection> reached;
+  std::list<client::Connection> reached;
   std::vector<NodeId> unreached;
   for (NodeId voter = 0; voter < kVoters; voter++) {
     if (lost.contains(voter)) continue;
@@ -48,18 +49,10 @@ void retire(const ServerOptions& options, const std::set<NodeId>& lost) {
     auto connection = node ? reach(survey, *node, survey.server, options.access()) : std::nullopt;
     connection ? reached.push_back(std::move(*connection)) : unreached.push_back(voter);
   }
-  // It takes an election to retire a folder, so a voter that is done at once speaks of an earlier order.
-  for (client::Connection& voter : reached) {
-    if (voter.call({"RETIRE", list}).number() == 0) continue;
-    fail(
-        "nothing was retired, because there is a primary. The earlier retirement of {} holds, but it shuts "
-        "out no machine that was started since: make sure that any which you gave up on cannot start again",
-        list);
-  }
+  std::size_t done = 0;
   for (const Instant limit = Clock::now() + kPatience;; std::this_thread::sleep_for(100ms)) {
-    std::size_t done = 0;
-    for (client::Connection& voter : reached) done += voter.call({"RETIRE", list}).number();
-    if (done == reached.size() && done >= kMajority) break;
+    done += std::erase_if(reached, [&](client::Connection& voter) { return voter.call({"RETIRE", list}).number() == 1; });
+    if (reached.empty() && done >= kMajority) break;
     if (!unreached.empty()) {
       fail(
           "every other voter must be told, and these are out of reach from here: {}. Within 10 minutes, run "

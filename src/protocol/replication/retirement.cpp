@@ -12,7 +12,9 @@ constexpr int kBeaconsMissed = 50;
 
 }  // namespace
 
-bool Retirement::order(Instant now, Voters voters) {
+bool Retirement::order(Instant now, Voters voters, std::optional<Tenures>& before) {
+  const Succession& succession = context_.succession;
+  if (!before) before = succession.newest();
   if (std::exchange(excused_, {}) != voters) vacated_ = context_.log.vacated();
   if (!context_.settings.is_voter()) fail("this node is not a voter");
   if (voters.none() || kVoters - voters.count() < kMajority) fail("only one or two voters can be retired");
@@ -20,16 +22,22 @@ bool Retirement::order(Instant now, Voters voters) {
     fail("this voter's cluster has yet to open, and that takes all five voters");
 
   const Instant silent_since = now - kBeaconsMissed * context_.timers().beacon();
-  const Tenures vacancies = tenures_of_vacancies(context_.log.end().roster);
   bool is_synced = true;
   for (NodeId voter = 0; voter < kVoters; voter++) {
     if (!voters[voter]) continue;
-    if (open_ && vacancies[voter] == 0)
-      fail("there is a primary, so nothing waits for voter {}: if it is lost, replace it", voter);
+    const Tenure vacant = retiring((*before)[voter]);
+    if (open_ && succession.newest()[voter] < vacant) {
+      if (!is_vacancy(context_.log.end().roster[voter]))
+        fail("there is a primary, so nothing waits for voter {}: if it is lost, replace it", voter);
+      fail(
+          "nothing was retired, because there is a primary. The earlier retirement of {} holds, but it shuts "
+          "out no machine that was started since: make sure that any which you gave up on cannot start again",
+          voter);
+    }
     if (!open_ &&
         (voter == context_.settings.node || health_.last_beacon(voter) > std::max(silent_since, started_)))
       fail("voter {} is running", voter);
-    is_synced &= context_.succession.synced()[voter] >= vacancies[voter];
+    is_synced &= succession.synced()[voter] >= vacant;
   }
   if (open_) return is_synced;
   excused_ = voters;

@@ -20,9 +20,10 @@ class Retirement {
   Retirement(Context& context, const Membership& membership, const HealthCheck& health, Instant now)
       : context_(context), membership_(membership), health_(health), started_(now) {}
 
-  // Replaces any earlier order. True once an epoch is open without them, and this voter has synced that.
+  // Replaces any earlier order. Its first call fills in `before`, which each repeat must be given. True once
+  // they have been retired since that call, an epoch is open, and this voter has synced the retirement.
   // Throws an Error that says why the order is refused.
-  bool order(Instant now, Voters voters);
+  bool order(Instant now, Voters voters, std::optional<Tenures>& before);
   Voters excused() const { return excused_; }
 
   // On every turn. `open` is the epoch that it is in, if that is open and it hears or is the primary.

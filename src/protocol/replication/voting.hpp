@@ -43,7 +43,7 @@ class Voting {
   void excuse_silence(Instant now, Duration stall) { elector_.excuse_silence(now, stall); }
 
   // As Retirement::order().
-  bool retire_voters(Instant now, Retirement::Voters voters) { return retirement_.order(now, voters); }
+  bool retire_voters(Instant now, Retirement::Voters voters, std::optional<Tenures>& before) { return retirement_.order(now, voters, before); }
 
   // On any node.
   void answer_last_call(const frame::Message& message);

@@ -176,8 +176,8 @@ Sequence Front::order_site(const site::Order& order, const std::stop_token& stop
   fail("UNKNOWN it was not acknowledged in time, and may yet be: {}", kAdvice);
 }
 
-bool Front::retire_voters(std::bitset<kVoters> voters) {
-  return mailbox_.ask([&] { return peer_.retire_voters(Clock::now(), voters); });
+bool Front::retire_voters(std::bitset<kVoters> voters, std::optional<Tenures>& before) {
+  return mailbox_.ask([&] { return peer_.retire_voters(Clock::now(), voters, before); });
 }
 
 void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) { send_current(sink, stop, false); }

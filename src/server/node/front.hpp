@@ -48,7 +48,7 @@ class Front final : public resp::Backend {
   Sequence order_site(const site::Order& order, const std::stop_token& stop) override;
   NodeId hand_over(std::optional<NodeId> to, bool may_relay) override;
   void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
-  bool retire_voters(std::bitset<kVoters> voters) override;
+  bool retire_voters(std::bitset<kVoters> voters, std::optional<Tenures>& before) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_warm_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_last_known(const Sink& sink, const std::stop_token& stop) override;

@@ -122,8 +122,14 @@ Wait Session::retire(Words words) {
   std::bitset<kVoters> voters;
   for (const auto voter : std::views::split(words[1], ','))
     voters.set(to_number({voter.begin(), voter.end()}, "a voter's number", 0, kVoters - 1));
-  return start_background([&backend = context_.services.backend, voters](
-                              const Sink&, const std::stop_token&) { return backend.retire_voters(voters); });
+  if (!retire_order_ || retire_order_->voters != voters) retire_order_ = std::make_shared<RetireOrder>(voters);
+  return start_background(
+      [&backend = context_.services.backend, order = retire_order_](const Sink&, const std::stop_token&) {
+        std::optional<Tenures> before = std::exchange(order->before, std::nullopt);
+        const bool is_done = backend.retire_voters(order->voters, before);
+        if (!is_done) order->before = before;
+        return is_done;
+      });
 }
 
 Wait Session::snapshot(Words words) {

@@ -113,6 +113,12 @@ class Session {
   Wait site(Words words);
   Wait wait_remote(Words words);
 
+  // A connection's last, which it repeats until the reply is no longer 0.
+  struct RetireOrder {
+    std::bitset<kVoters> voters;
+    std::optional<Tenures> before;
+  };
+
   Wait answer_site(std::string_view question);
   Wait room_to_write();
   Wait obstacle_to_writing() const;
@@ -165,6 +171,7 @@ class Session {
   bool is_logged_ = false;                     // The request that is to be offered again.
   std::unique_ptr<WaitingRead> waiting_read_;  // Of the request that is to be offered again.
   std::optional<Transaction> transaction_;
+  std::shared_ptr<RetireOrder> retire_order_;
   std::unique_ptr<BackgroundCommand> background_;
   std::size_t large_read_bytes_ = 0;          // Charged to the budget, if the background command is a read.
   std::optional<Instant> streamed_at_;        // When it last had bytes to send, if it is a stream.
