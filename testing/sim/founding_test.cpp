@@ -1,5 +1,4 @@
 // Foundings whose first primary is lost before its epoch opens.
-#include "base/test_open_bug.hpp"
 #include "log/calendar.hpp"
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
@@ -282,7 +281,7 @@ TEST_F(Founding, LeavesATwinAbleToStartWhoseDiskWasBehindTheOpening) {
   twin.process->drive()->hang_until({});
   while (!twin.folder.promise.is_member && !twin.folder.has_log()) trial->run_for(scenario.latency);
   ASSERT_FALSE(twin.folder.has_log());
-  expect_open_bug("K1250", [&] { EXPECT_FALSE(twin.folder.is_refused()); });
+  EXPECT_FALSE(twin.folder.is_refused());
   cluster().retire(twin);
   trial->settle();
 }

@@ -259,7 +259,7 @@ void Membership::settle(ClusterId cluster, bool is_member) {
   is_member_ = is_member;
   if (is_member) context_.note(Host::Level::info, "this node is a member of cluster {}", to_string(cluster));
   if (is_member) restore_at_ = {};
-  is_newcomer_ = is_member && context_.log.end().position == Position{};
+  is_newcomer_ = is_member && (context_.log.end().position == Position{} || !context_.log.has_synced());
   announce();
 }
 

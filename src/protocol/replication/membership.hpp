@@ -83,8 +83,8 @@ class Membership {
   bool is_member_;
   const bool was_founded_;
   Position restore_at_;  // As in log::Promise.
-  // It became a member with no log, so until it joins its folder is as good as an empty one, whatever made
-  // it.
+  // It became a member with no log on its disk, so until it joins its folder is as good as an empty one,
+  // whatever made it.
   bool is_newcomer_ = false;
   Instant listens_until_;
   Instant called_ = Instant::min();
