@@ -2,9 +2,12 @@
 import re
 import shutil
 
+import pytest
+
 from cluster import always
 from harness import eventually, open_bug, tidecast
 from operating import BRISK, states, status
+from resp_client import ReplyError
 from test_date_steps import shiftable_date
 
 
@@ -81,7 +84,8 @@ def test_an_order_for_a_vacant_seat_does_not_pass_for_a_retirement(start_lab):
     tidecast(*advice(lab))
     lab.run("wait", "0-3,5")
     assert "nothing was retired" in refusal(lab, 4)
-    assert "nothing was retired" in str(lab.client(0).call("RETIRE", 4))
+    with pytest.raises(ReplyError, match="nothing was retired"):
+        lab.client(0).call("RETIRE", 4)
 
 
 def test_a_connection_is_told_of_each_retirement_once(start_lab):
@@ -94,7 +98,8 @@ def test_a_connection_is_told_of_each_retirement_once(start_lab):
     for voter in range(1, 4):
         assert lab.client(voter).call("RETIRE", 4) == 0
     eventually(lambda: client.call("RETIRE", 4) == 1)
-    eventually(lambda: "nothing was retired" in str(client.call("RETIRE", 4)))
+    # It is 0 during an election.
+    assert "nothing was retired" in str(eventually(lambda: client.pipeline([("RETIRE", 4)])[0]))
 
 
 def test_a_new_machine_fills_a_seat_whose_retirement_is_still_opening(start_lab):

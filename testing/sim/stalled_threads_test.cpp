@@ -1,4 +1,3 @@
-#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -55,9 +54,101 @@ TEST_F(StalledThreads, AnElectionGetsPastThoseThatHaveTheLongestLogs) {
   run_until([&] { return std::min(log(1).end().position, log(2).end().position) > known; });
   kill(primary);
   run(100);
-  expect_open_bug("K1241", [&] { EXPECT_TRUE(process(other).peer().is_primary()); });
+  EXPECT_TRUE(process(other).peer().is_primary());
+  EXPECT_TRUE(log(other).is_epoch_open());
   for (const NodeId node : {1, 2}) process(node).end_stall();
   trial->settle();
+}
+
+// Voter 1 alone has the last frames of a primary that is then lost, and voter 2 is down.
+class LongestLogIsHeld : public StalledThreads {
+ protected:
+  void SetUp() override {
+    stall_appliers(applier, {1});
+    run_until([&] { return log(1).is_table_held(); });
+    kill(2);
+    impose(fault::Rule{.from = nodes({0}), .to = nodes({3, 4}), .drop = 1});
+    while (log(1).end().position <= std::max(log(3).end().position, log(4).end().position)) {
+      submit({.steps = {{writes::Verb::put, 0, {.size = 16}}}});
+      run(0.2);
+    }
+    kill(0);
+    cluster().network.heal();
+  }
+  void await_courier() {
+    for (const Instant limit = world.now() + 200 * kTimeout; !process(1).peer().is_primary(); trial->run_for(1us))
+      ASSERT_LT(world.now(), limit);
+  }
+};
+
+TEST_F(LongestLogIsHeld, TheOthersGetItWithNoSnapshotAndNoDoubtOfTheirTables) {
+  const Position end = log(1).end().position;
+  const std::uint64_t before = snapshots(3) + snapshots(4);
+  trial->await_answers();
+  EXPECT_TRUE(log(1).is_table_held());
+  EXPECT_GT(cluster().primary()->peer().log().acknowledged(), end);
+  EXPECT_EQ(snapshots(3) + snapshots(4), before);
+  EXPECT_EQ(count(Event::hash_mismatch), 0U);
+}
+
+TEST_F(LongestLogIsHeld, ItsVoterTriesAgainIfNobodyTookIt) {
+  await_courier();
+  impose(fault::Partition{nodes({1})});
+  run(10);
+  EXPECT_FALSE(process(1).peer().is_primary());
+  cluster().network.heal();
+  trial->await_answers();
+  EXPECT_TRUE(log(1).is_table_held());
+}
+
+TEST_F(LongestLogIsHeld, ItsThreadMayRunAgainInTheMidstOfThat) {
+  await_courier();
+  process(1).end_stall();
+  trial->settle();
+  EXPECT_EQ(count(Event::hash_mismatch), 0U);
+}
+
+TEST_F(LongestLogIsHeld, AllFiveElectBesideIt) {
+  for (const NodeId node : {0, 2}) machine(node).folder = {};
+  cluster().kill(machine(3), kTimeout);
+  for (const NodeId node : {0, 2}) cluster().start(machine(node));
+  trial->await_answers();
+  EXPECT_TRUE(log(1).is_table_held());
+}
+
+TEST_F(StalledThreads, AFormerPrimaryWithAStalledSequencerGivesUpItsLongerLog) {
+  scenario.sequencers.threads = 1;
+  start();
+  kill(3);
+  kill(4);
+  trial->await_answers();
+  impose(fault::Rule{.from = nodes({0}), .drop = 1});
+  while (log(0).end().position <= std::max(log(1).end().position, log(2).end().position)) {
+    submit({.steps = {{writes::Verb::put, 0, {.size = 16}}}});
+    run(0.2);
+  }
+  ASSERT_TRUE(process(0).stall(sequencer, kForEver));
+  run_until([&] { return !process(0).peer().is_primary(); });
+  ASSERT_TRUE(log(0).is_table_held());
+  cluster().network.heal();
+  run_until([&] { return process(1).is_serving() && process(2).is_serving(); });
+  process(0).end_stall();
+  trial->settle();
+}
+
+// No answer is given before a second table has applied the write.
+TEST_F(StalledThreads, AWriteThatOnlySuchStandbysHoldIsAnsweredOnceOneOfThemRuns) {
+  stall_appliers(applier, {1, 2});
+  run_until([&] { return log(1).is_table_held() && log(2).is_table_held(); });
+  kill(3);
+  kill(4);
+  const auto batch = submit({.steps = {{writes::Verb::put, 0, {.size = 16}}}});
+  run(50);
+  EXPECT_EQ(log(0).acknowledged(), log(0).end().position);
+  EXPECT_EQ(batch->state, Batch::State::sent);
+  process(1).end_stall();
+  run_until([&] { return batch->state != Batch::State::sent; });
+  EXPECT_EQ(batch->outcomes.at(0).status, writes::Status::done);
 }
 
 TEST_F(StalledThreads, WritesGoOnBeyondTheRingsOfThreeSuchVoters) {

@@ -101,8 +101,10 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, Position po
   marks_.committed = log.committed();
   marks_.acknowledged = log.acknowledged();
   marks_.stamp = stamper_.at(now);
-  marks_.hashed = log.applied().position;
-  marks_.hash = context_.table.hash();
+  if (context_.catch_up.is_whole()) {
+    marks_.hashed = log.applied().position;
+    marks_.hash = context_.table.hash();
+  }
   marks_.advice = flow_.advice();
   if (context_.closed) marks_.advice.closed = static_cast<std::uint8_t>(*context_.closed);
   marks_.commit_ages = commits_.ages(marks_.stamp);

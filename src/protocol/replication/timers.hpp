@@ -161,6 +161,8 @@ struct Timers {
   Duration abstention() const { return 8 * election; }
   Duration silence_before_loan() const { return 2 * election; }
   Duration loan_gap() const { return 40 * election; }
+  // Between one voter's reigns as a courier, each of which puts the others' rescues off.
+  Duration courier_rest() const { return 3 * rescue_patience(); }
 };
 
 }  // namespace tidecast::replication

@@ -56,10 +56,11 @@ election::Standing Voting::standing(Instant now, Lead lead) const {
   // Its vote may be about to elect a primary, which a pre-vote for the next epoch would depose.
   const bool is_voting = held_vote_ || now < voted_ + context_.timers().vote_pending();
   const bool has_backlog = !awaits_snapshot && !log.is_all_synced();
+  const bool is_fit = context_.catch_up.is_whole() || (log.is_table_held() && courier_.is_due(now));
   const std::int64_t unix_ns = is_led ? 0 : context_.host.unix_ns();
   return {awaits_snapshot ? log.confirmed() : log.end(),
           log.joined(),
-          may_stand && has_room && context_.catch_up.is_whole() && !log.disk().is_overdue(),
+          may_stand && has_room && is_fit && !log.disk().is_overdue(),
           is_led,
           log.disk().is_saving() || is_voting || (has_backlog && log.disk().is_overdue()),
           is_led ? election::Dates{} : pace_.skip_dates(now, log.end(), log.unopened_restore()),
@@ -86,6 +87,7 @@ void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& messa
   const auto request = message.head<election::VoteRequest>();
   election::Vote vote = elector_.on_vote_request(now, message.incarnation, request, standing(now, lead));
   vote.newest = context_.succession.newest();
+  if (message.sender < kVoters && !request.covers(log().end())) courier_.on_refused(now, message.sender);
   if (vote.granted && !request.trial) {
     membership_.on_granted(message);
     held_vote_ = HeldVote{message.sender, vote};
@@ -131,6 +133,7 @@ std::optional<election::Victory> Voting::poll(Instant now, Lead lead) {
   const election::Standing self = standing(now, lead);
   if (auto victory = elector_.victory(self)) {
     retirement_.on_victory(*victory);
+    if (heirs().any()) courier_.on_elected(now);
     return victory;
   }
   if (auto request = elector_.poll(now, self)) {

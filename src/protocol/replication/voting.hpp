@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/courier.hpp"
 #include "replication/health_check.hpp"
 #include "replication/last_call.hpp"
 #include "replication/membership.hpp"
@@ -24,7 +25,9 @@ class Voting {
 
   Epoch epoch() const { return elector_.epoch(); }
   bool is_candidate() const { return elector_.is_candidate(); }
-  bool can_lead(Instant now, Lead lead) const { return standing(now, lead).can_lead; }
+  bool can_lead(Instant now, Lead lead) const { return context_.catch_up.is_whole() && standing(now, lead).can_lead; }
+  // For a victory. None unless it has won as a courier.
+  Courier::Heirs heirs() const { return log().is_table_held() ? courier_.heirs() : Courier::Heirs{}; }
   // No crash would make this voter forget that plain replica.
   bool has_saved(NodeId replica) const { return std::ranges::binary_search(durable_replicas_, replica); }
   Instant next_wakeup() const {
@@ -37,6 +40,7 @@ class Voting {
   void on_primary(Instant now, NodeId node) {
     elector_.on_primary(now, node, context_.timers().failover);
     last_call_.on_primary();
+    courier_.on_primary();
   }
   void on_primary_dead(Instant now) { elector_.on_primary_dead(now + context_.timers().notice_spread()); }
   void postpone(Instant now) { elector_.postpone(now); }
@@ -82,6 +86,7 @@ class Voting {
   OpeningPace pace_;
   Retirement retirement_;
   LastCall last_call_{context_.timers().last_call()};
+  Courier courier_{context_.timers()};
 
   log::Promise saved_;                    // Without its replicas,
   std::vector<NodeId> saved_replicas_;    // which are these.
