@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from cluster import always
-from harness import eventually, open_bug, tidecast
+from harness import eventually, tidecast
 from operating import BRISK, states, status
 from resp_client import ReplyError
 from test_date_steps import shiftable_date
@@ -137,5 +137,4 @@ def test_a_retired_folder_stays_out_though_its_date_was_ahead(start_lab, tmp_pat
     shutil.copytree(tmp_path / "retired", folder, dirs_exist_ok=True)
     lab.run("start", 4)
     eventually(lambda: "or retired, and takes no part" in lab.log(4) or lab.info(4)["serving"], 30)
-    with open_bug("K1186"):
-        assert "or retired, and takes no part" in lab.log(4)
+    assert "or retired, and takes no part" in lab.log(4)

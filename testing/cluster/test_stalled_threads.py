@@ -75,6 +75,26 @@ def test_two_voters_with_stalled_appliers_keep_the_cluster_going(manager, start_
     assert not any("UNSOUND" in lab.log(node) for node in (1, 2))
 
 
+def test_a_stalled_voter_with_the_longest_log_does_not_block_an_election(start_lab):
+    lab = start_lab(4, settings={**TIMERS, **appliers({"1": 1})})
+    cluster = Cluster(lab)
+    with ExitStack() as stall:
+        with Load(cluster, watch=[3]) as load:
+            stall.enter_context(stalled(lab, 1, "applier", lambda: lead(lab, 0)))
+            lead(lab, 0)
+            load.abandon()
+        lab.run("kill", 2)
+        client = lab.client(0)
+        lab.run("fault", "--from", 0, "--to", "3,4", "--drop", 1)
+        client.send("PUT", "last", 1)
+        time.sleep(0.05)
+        lab.run("kill", 0)
+        lab.run("heal")
+        cluster.await_serving([3, 4])
+    cluster.await_serving([1])
+    assert not any("UNSOUND" in lab.log(node) for node in (1, 3, 4))
+
+
 def test_a_primary_with_a_stalled_sequencer_goes_on_as_a_standby(start_lab):
     settings = {"0:idle": "yield", "0:sequencer_cores": [min(os.sched_getaffinity(0))]}
     lab = start_lab(4, settings={**TIMERS, **settings})

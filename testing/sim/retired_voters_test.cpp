@@ -282,10 +282,12 @@ TEST_F(RetiredVoters, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
   start();
   kill(4);
   machine(4).folder = {};
+  machine(4).date_error = 24h;  // For its first start only.
   impose(fault::Partition{nodes({4})});
   cluster().start(machine(4));
   run(30);
   cut_power({0, 1, 2, 3});
+  machine(4).date_error = {};
   cluster().network.heal();
   retire({0, 1, 2, 3}, {4});
   Folder aside = std::exchange(machine(4).folder, {});
@@ -299,6 +301,67 @@ TEST_F(RetiredVoters, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
   swap_machines();
   expect_shut_out(4);
   swap_machines();
+  run_until([&] { return process(4).is_serving(); });
+}
+
+TEST_F(RetiredVoters, NorDoesOneThatWasCutOffThroughoutThoughTheVotersDateLeaps) {
+  start();
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  cluster().network.detach(process(4));
+  run(1);
+  for (NodeId voter = 0; voter < 4; voter++) cluster().start(machine(voter));
+  run(30);
+  retire({0, 1, 2, 3}, {4});
+  Machine& present = cluster().add_machine(4, {});
+  cluster().start(present);
+  run_until([&] { return present.process->is_serving(); });
+  for (NodeId voter = 0; voter < 4; voter++) machine(voter).date_error = 24h;
+  cluster().kill(present, kForEver);
+  run(5);
+  cluster().network.attach(process(4));
+  expect_shut_out(4);
+}
+
+TEST_F(RetiredVoters, ANewMachineThatStartsDuringASlowOpeningFillsTheSeat) {
+  start();
+  cut_power({0, 1, 2, 3});
+  tell({0, 1, 2, 3}, {4});
+  const NodeId primary = await_election();
+  process((primary + 1) % 4).drive()->hang_until(world.now() + 10 * kTimeout);
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  run(8);
+  ASSERT_FALSE(log(primary).is_epoch_open());
+  run_until([&] { return process(4).is_serving(); });
+}
+
+TEST_F(RetiredVoters, AnOrderForAVacantSeatIsRefusedWhileThereIsAPrimary) {
+  start();
+  cut_power({0, 1, 2, 3});
+  retire({0, 1, 2, 3}, {4});
+  for (const NodeId voter : {0, 1, 2, 3}) expect_refusal(voter, {4}, "nothing was retired");
+}
+
+TEST_F(RetiredVoters, ANewMachineReplacesTheVoterOfASeatThatWasOnceRetired) {
+  start();
+  cut_power({0, 1, 2, 3});
+  retire({0, 1, 2, 3}, {4});
+  const auto replace = [&] {
+    kill(4);
+    machine(4).folder = {};
+    cluster().start(machine(4));
+  };
+  for (int machines = 0; machines < 2; machines++) {
+    replace();
+    run_until([&] { return process(4).is_serving(); });
+  }
+  // The voters' folders keep the retirement's age, so it may even start before they do.
+  trial->stop_writing();
+  trial->run_for(1s);
+  for (NodeId voter = 0; voter < 4; voter++) cluster().kill(machine(voter), 30 * kTimeout);
+  replace();
   run_until([&] { return process(4).is_serving(); });
 }
 

@@ -76,7 +76,8 @@ class LongestLogIsHeld : public StalledThreads {
     cluster().network.heal();
   }
   void await_courier() {
-    for (const Instant limit = world.now() + 200 * kTimeout; !process(1).peer().is_primary(); trial->run_for(1us))
+    for (const Instant limit = world.now() + 200 * kTimeout; !process(1).peer().is_primary();
+         trial->run_for(1us))
       ASSERT_LT(world.now(), limit);
   }
 };

@@ -51,7 +51,8 @@ void retire(const ServerOptions& options, const std::set<NodeId>& lost) {
   }
   std::size_t done = 0;
   for (const Instant limit = Clock::now() + kPatience;; std::this_thread::sleep_for(100ms)) {
-    done += std::erase_if(reached, [&](client::Connection& voter) { return voter.call({"RETIRE", list}).number() == 1; });
+    done += std::erase_if(
+        reached, [&](client::Connection& voter) { return voter.call({"RETIRE", list}).number() == 1; });
     if (reached.empty() && done >= kMajority) break;
     if (!unreached.empty()) {
       fail(

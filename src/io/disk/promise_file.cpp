@@ -13,17 +13,17 @@ struct Fields {
   std::uint64_t founded = 0;
   ClusterId cluster;  // Version 1 has zeros from here on.
   std::uint64_t is_member = 0;
-  SlotSecret secret;                                    // Zero before version 3.
-  Manifest manifest;                                    // Zero before version 4.
-  std::array<std::uint8_t, kMaxNodes / 8> replicas{};   // Likewise. A bit for each node.
-  Tenures held{}, newest{};                             // Zero before version 5.
-  Position restore_at;                                  // Zero before version 6.
-  std::uint64_t first_segment = 0;                      // Likewise.
-  std::uint64_t voter_plus_one = 0;                     // Likewise, and until a node has saved it.
-  std::uint64_t installs = 0;                           // Zero before version 6.
-  ClusterId origin;                                     // Zero before version 6.
-  std::array<std::int64_t, kVoters> retired_unix_ns{};  // Likewise.
-  std::int64_t born_unix_ns = 0;                        // Likewise.
+  SlotSecret secret;                                   // Zero before version 3.
+  Manifest manifest;                                   // Zero before version 4.
+  std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
+  Tenures held{}, newest{};                            // Zero before version 5.
+  Position restore_at;                                 // Zero before version 6.
+  std::uint64_t first_segment = 0;                     // Likewise.
+  std::uint64_t voter_plus_one = 0;                    // Likewise, and until a node has saved it.
+  std::uint64_t installs = 0;                          // Zero before version 6.
+  ClusterId origin;                                    // Zero before version 6.
+  std::array<std::int64_t, kVoters> retired_ns_ago{};  // Likewise.
+  std::uint64_t has_run_empty = 0;                     // Likewise.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
@@ -38,8 +38,8 @@ void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, co
   fields.newest = promise.newest;
   fields.restore_at = promise.restore_at;
   fields.origin = promise.origin;
-  fields.retired_unix_ns = promise.retired_unix_ns;
-  fields.born_unix_ns = promise.born_unix_ns;
+  fields.retired_ns_ago = promise.retired_ns_ago;
+  fields.has_run_empty = promise.has_run_empty;
   if (promise.voter) fields.voter_plus_one = *promise.voter + 1;
   for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
@@ -79,8 +79,8 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   promise_.newest = newest->newest;
   promise_.restore_at = newest->restore_at;
   promise_.origin = newest->origin;
-  promise_.retired_unix_ns = newest->retired_unix_ns;
-  promise_.born_unix_ns = newest->born_unix_ns;
+  promise_.retired_ns_ago = newest->retired_ns_ago;
+  promise_.has_run_empty = newest->has_run_empty != 0;
   if (newest->voter_plus_one != 0) promise_.voter = static_cast<NodeId>(newest->voter_plus_one - 1);
   manifest_ = newest->manifest;
   origin_ = {newest->first_segment, newest->installs};

@@ -23,9 +23,9 @@ struct Promise {
   Position restore_at;
   std::optional<NodeId> voter;  // As which it was last saved, since version 6.
   ClusterId origin;             // Whose data `restore` or `recover` made this folder from, if that is known.
-  // By this host's date, or zero: when each seat was last retired, and when this folder first started empty.
-  std::array<std::int64_t, kVoters> retired_unix_ns{};
-  std::int64_t born_unix_ns = 0;
+  // Each seat's last retirement is at least this old. Zero if that is not known.
+  std::array<std::int64_t, kVoters> retired_ns_ago{};
+  bool has_run_empty = false;
   bool operator==(const Promise&) const = default;
 };
 

@@ -32,7 +32,7 @@ class Courier {
 
  private:
   const Timers& timers_;
-  Heirs heirs_;  // Refused since the last primary,
+  Heirs heirs_;        // Refused since the last primary,
   Instant refused_{};  // and the first of them then.
   Instant rests_until_ = Instant::min();
 };

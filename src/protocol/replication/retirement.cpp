@@ -46,7 +46,7 @@ bool Retirement::order(Instant now, Voters voters, std::optional<Tenures>& befor
 }
 
 void Retirement::poll(Instant now, std::optional<Epoch> open) {
-  if (std::exchange(open_, open) != open && open) context_.succession.on_open(context_.log.end().roster);
+  if (std::exchange(open_, open) != open && open) context_.succession.on_open(now, context_.log.end().roster);
   for (NodeId voter = 0; voter < kVoters && excused_.any(); voter++) {
     if (open || now > ordered_ + kOrderLife || health_.last_beacon(voter) > ordered_) excused_[voter] = false;
   }

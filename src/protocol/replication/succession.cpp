@@ -2,24 +2,36 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "election/messages.hpp"
-#include "replication/host.hpp"
 #include "replication/messages.hpp"
 
 namespace tidecast::replication {
+namespace {
 
 using frame::Kind;
 
-Succession::Succession(NodeId node, const log::Promise& promise, Host& host)
+Duration as_age(std::int64_t ns) { return Duration(std::clamp<std::int64_t>(ns, 0, INT64_MAX / 2)); }
+
+// Over half of it, in steps that double, so that a promise seldom changes.
+std::int64_t rounded_down(Duration age) {
+  if (age < 1s) return age > 0s;
+  return static_cast<std::int64_t>(std::bit_floor(static_cast<std::uint64_t>(age / 1s))) * (1s / 1ns);
+}
+
+}  // namespace
+
+Succession::Succession(NodeId node, const log::Promise& promise, Instant now)
     : node_(node),
-      host_(host),
       held_(promise.held),
       newest_(promise.newest),
       synced_(promise.newest),
       own_(node < kVoters && promise.founded ? held_[node] : kNewcomer),
-      retired_unix_ns_(promise.retired_unix_ns),
-      born_unix_ns_(promise.born_unix_ns),
+      aged_(now),
+      born_(promise.has_run_empty ? std::nullopt : std::optional(now)),
       served_as_(promise.voter) {
+  std::ranges::transform(promise.retired_ns_ago, retired_ago_.begin(), as_age);
   if (node < kVoters) learn(node, own_);
 }
 
@@ -27,31 +39,46 @@ void Succession::stamp(log::Promise& promise) const {
   promise.voter = served_as_;
   promise.held = held_;
   promise.newest = newest_;
-  promise.retired_unix_ns = retired_unix_ns_;
-  promise.born_unix_ns = born_unix_ns_;
+  std::ranges::transform(retired_ago_, promise.retired_ns_ago.begin(), rounded_down);
+  promise.has_run_empty |= started_empty_;
 }
 
 std::array<std::int64_t, kVoters> Succession::retired_ns_ago() const {
   std::array<std::int64_t, kVoters> ages{};
   for (NodeId seat = 0; seat < kVoters; seat++) {
-    if (retired_unix_ns_[seat] != 0 && retiring(synced_[seat]) == retiring(newest_[seat]))
-      ages[seat] = std::max<std::int64_t>(host_.unix_ns() - retired_unix_ns_[seat], 0);
+    if (retiring(synced_[seat]) == retiring(newest_[seat])) ages[seat] = retired_ago_[seat] / 1ns;
   }
   return ages;
 }
 
-void Succession::on_open(const log::Roster& roster) {
+void Succession::age_retirements(Instant now) {
+  const Duration passed = std::max(now - std::exchange(aged_, std::max(now, aged_)), Duration{});
+  // A folder that no primary has answered expects no tenure. If it may be older than its seat's retirement,
+  // and another has filled that seat since, it takes the least, and so knows that it was retired.
+  if (node_ < kVoters && own_ == kNewcomer && retired_ago_[node_] == 0s && heard_ago_[node_] != 0s) {
+    const bool is_filled = newest_[node_] % kTenuresPerRetirement != 0;
+    if (is_filled && (!born_ || aged_ - *born_ > heard_ago_[node_])) held_[node_] = 1;
+  }
+  for (NodeId seat = 0; seat < kVoters; seat++) {
+    Duration& age = retired_ago_[seat];
+    age = std::max(age == 0s ? age : age + passed, std::exchange(heard_ago_[seat], {}));
+  }
+}
+
+void Succession::on_open(Instant now, const log::Roster& roster) {
+  age_retirements(now);
   const Tenures vacancies = tenures_of_vacancies(roster);
   for (NodeId seat = 0; seat < kVoters; seat++) {
     if (vacancies[seat] <= newest_[seat]) continue;
     newest_[seat] = vacancies[seat];
-    retired_unix_ns_[seat] = host_.unix_ns();
+    retired_ago_[seat] = 1ns;
+    heard_ago_[seat] = {};
   }
 }
 
 void Succession::learn(NodeId voter, Tenure tenure) {
   if (tenure == kNewcomer || tenure <= newest_[voter]) return;
-  if (tenure >= retiring(newest_[voter])) retired_unix_ns_[voter] = 0;
+  if (tenure >= retiring(newest_[voter])) retired_ago_[voter] = heard_ago_[voter] = {};
   newest_[voter] = tenure;
 }
 
@@ -82,27 +109,14 @@ void Succession::on_welcome(const Welcome& welcome) {
   if (is_answer && own_ == kNewcomer && held_[node_] == 0) held_[node_] = newest_[node_] + 1;
 }
 
-// A folder that no primary has answered expects no tenure. If it is older than its seat's retirement, and
-// another has filled that seat since, it takes the least, and so knows that it was retired.
-void Succession::date_retirements(const health::Beacon& beacon) {
-  for (NodeId seat = 0; seat < kVoters; seat++) {
-    const std::int64_t age = beacon.retired_ns_ago[seat];
-    if (age <= 0 || retired_unix_ns_[seat] != 0 || beacon.newest[seat] != newest_[seat]) continue;
-    retired_unix_ns_[seat] = std::max<std::int64_t>(host_.unix_ns() - age, 1);
-    const bool is_filled = newest_[seat] % kTenuresPerRetirement != 0;
-    if (seat == node_ && own_ == kNewcomer && is_filled && born_unix_ns_ != 0 &&
-        born_unix_ns_ < retired_unix_ns_[seat])
-      held_[seat] = 1;
-  }
-}
-
 void Succession::on_beacon(NodeId voter, const health::Beacon& beacon) {
   // A plain replica tells nobody what it learns. So it takes no folder's word for its own seat, or it alone
   // could come to ignore a folder that the voters accept.
   for (NodeId seat = 0; seat < kVoters; seat++) {
     if (node_ < kVoters || seat != voter) learn(seat, beacon.newest[seat]);
+    if (beacon.newest[seat] == newest_[seat])
+      heard_ago_[seat] = std::max(heard_ago_[seat], as_age(beacon.retired_ns_ago[seat]));
   }
-  if (node_ < kVoters) date_retirements(beacon);
   if (!seated_ || voter == node_ || beacon.roster[node_] != *seated_) return;
   consulted_[voter] = true;
   if (beacon.newest[node_] != own_) return;
@@ -125,7 +139,6 @@ void Succession::pardon(Tenure vacated) {
 }
 
 void Succession::on_seat(std::optional<Incarnation> seated) {
-  if (born_unix_ns_ == 0) born_unix_ns_ = host_.unix_ns();
   if (is_retired()) {
     own_ = held_[node_];
     return;

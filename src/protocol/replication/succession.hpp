@@ -13,7 +13,6 @@
 
 namespace tidecast::replication {
 
-class Host;
 struct Welcome;
 
 // Which folder holds each voter's seat (docs/design/identity.md#replaced-voters).
@@ -23,13 +22,15 @@ struct Welcome;
 // from it.
 class Succession {
  public:
-  Succession(NodeId node, const log::Promise& promise, Host& host);
+  Succession(NodeId node, const log::Promise& promise, Instant now);
 
   // What this node's messages say.
   Tenure own() const { return own_; }
   const Tenures& newest() const { return newest_; }
   const Tenures& synced() const { return synced_; }
   std::array<std::int64_t, kVoters> retired_ns_ago() const;
+  // Before each beacon, and before on_seat(). `now` was read after every message given so far arrived.
+  void age_retirements(Instant now);
   bool is_replaced() const { return node_ < kVoters && (own_ < newest_[node_] || is_retired()); }
   // The folder last served as another voter. It becomes this one's once it has every acknowledged write.
   bool has_others_folder() const { return served_as_.value_or(node_) != node_; }
@@ -46,7 +47,7 @@ class Succession {
   bool admits(Instant now, const frame::Message& message);
   // The vacancies in a roster replace their seats' folders only once its epoch is open, or failed elections
   // could retire more than two. Its primary ignores those folders meanwhile, so that it never seats one.
-  void on_open(const log::Roster& roster);
+  void on_open(Instant now, const log::Roster& roster);
   void on_elected(const log::Roster& roster) { proposed_ = tenures_of_vacancies(roster); }
   void on_not_leading() { proposed_ = {}; }
   // This folder's seat was to be retired with that tenure, but a later roster seats it, and retires another.
@@ -72,17 +73,18 @@ class Succession {
   void learn(const Tenures& tenures);
   void on_welcome(const Welcome& welcome);
   void on_beacon(NodeId voter, const health::Beacon& beacon);
-  void date_retirements(const health::Beacon& beacon);
 
   const NodeId node_;
-  Host& host_;
   // Until a newcomer is witnessed, `held_` has the tenure that it expected at its first welcome.
   Tenures held_, newest_, synced_, proposed_{};
   Tenure own_;
   const bool started_empty_ = own_ == kNewcomer;
-  // As in log::Promise. Only ages cross the network, so the hosts' dates need not agree.
-  std::array<std::int64_t, kVoters> retired_unix_ns_;
-  std::int64_t born_unix_ns_;
+  // At `aged_`, as in log::Promise. Only time in which some voter ran counts, so no date matters.
+  std::array<Duration, kVoters> retired_ago_;
+  std::array<Duration, kVoters> heard_ago_{};  // The most that a beacon has said since then.
+  Instant aged_;
+  // When the folder first started empty, unless that was in an earlier run.
+  const std::optional<Instant> born_;
   std::optional<NodeId> served_as_;
   bool is_pardon_unsynced_ = false;
   std::optional<Incarnation> seated_;

@@ -110,7 +110,10 @@ void Voting::on_vote(Instant now, Lead lead, const frame::Message& message) {
 
 std::optional<election::Victory> Voting::poll(Instant now, Lead lead) {
   pace_.on_log(now, log().end());
-  if (!context_.succession.is_witnessed()) membership_.seek_tenure();
+  if (!context_.succession.is_witnessed()) {
+    context_.succession.age_retirements(now);
+    membership_.seek_tenure();
+  }
   if (log().is_seated()) {
     if (context_.succession.is_witnessed()) elector_.on_joined();
     membership_.on_joined();

@@ -25,7 +25,9 @@ class Voting {
 
   Epoch epoch() const { return elector_.epoch(); }
   bool is_candidate() const { return elector_.is_candidate(); }
-  bool can_lead(Instant now, Lead lead) const { return context_.catch_up.is_whole() && standing(now, lead).can_lead; }
+  bool can_lead(Instant now, Lead lead) const {
+    return context_.catch_up.is_whole() && standing(now, lead).can_lead;
+  }
   // For a victory. None unless it has won as a courier.
   Courier::Heirs heirs() const { return log().is_table_held() ? courier_.heirs() : Courier::Heirs{}; }
   // No crash would make this voter forget that plain replica.
@@ -47,7 +49,9 @@ class Voting {
   void excuse_silence(Instant now, Duration stall) { elector_.excuse_silence(now, stall); }
 
   // As Retirement::order().
-  bool retire_voters(Instant now, Retirement::Voters voters, std::optional<Tenures>& before) { return retirement_.order(now, voters, before); }
+  bool retire_voters(Instant now, Retirement::Voters voters, std::optional<Tenures>& before) {
+    return retirement_.order(now, voters, before);
+  }
 
   // On any node.
   void answer_last_call(const frame::Message& message);

@@ -122,7 +122,8 @@ Wait Session::retire(Words words) {
   std::bitset<kVoters> voters;
   for (const auto voter : std::views::split(words[1], ','))
     voters.set(to_number({voter.begin(), voter.end()}, "a voter's number", 0, kVoters - 1));
-  if (!retire_order_ || retire_order_->voters != voters) retire_order_ = std::make_shared<RetireOrder>(voters);
+  if (!retire_order_ || retire_order_->voters != voters)
+    retire_order_ = std::make_shared<RetireOrder>(voters);
   return start_background(
       [&backend = context_.services.backend, order = retire_order_](const Sink&, const std::stop_token&) {
         std::optional<Tenures> before = std::exchange(order->before, std::nullopt);

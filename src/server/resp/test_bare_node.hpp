@@ -28,7 +28,9 @@ class BareNode : public Backend {
     fail("there is no other node");
   }
   void raise_capacity(std::uint64_t /*bytes*/, const std::set<NodeId>& /*without*/) override {}
-  bool retire_voters(std::bitset<kVoters> /*voters*/, std::optional<Tenures>& /*before*/) override { return false; }
+  bool retire_voters(std::bitset<kVoters> /*voters*/, std::optional<Tenures>& /*before*/) override {
+    return false;
+  }
   void send_last_known(const Sink& sink, const std::stop_token& stop) override { send_snapshot(sink, stop); }
   void send_snapshot(const Sink& /*sink*/, const std::stop_token& /*stop*/) override {}
   feed::Service& changes() override { return log_.service; }
