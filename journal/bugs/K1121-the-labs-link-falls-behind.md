@@ -21,7 +21,7 @@ The link's threads go before the nodes, as the switch's do. Calls that wait toge
 
 ## Test
 
-That test, under the thread sanitizer on three cores. It has no test of its own.
+That test, under the thread sanitizer on three cores. `test_the_link_between_two_sites_goes_before_their_nodes` checks the priorities. No test shows that calls share a question.
 
 ## Cost
 

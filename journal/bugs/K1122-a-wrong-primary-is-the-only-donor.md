@@ -22,7 +22,7 @@ Once a voter has refused a snapshot, a primary whose epoch is not open no longer
 ## Test
 
 `test_a_voter_that_took_a_snapshot_in_place_of_a_misfit_leaves_it_out_too[True]` waits for the step-down. It failed 4 runs of 4 without the fix. `RescueTest.ItReloadsIfItsSnapshotsAreBadAndTheEpochDoesNotOpen` has the rule.
-The simulator runs the new rule, but has no directed case for it. The model is unchanged, since only the time of a reload is new.
+`SecondTable.VotersLoadTheirOwnDisksUnderAPrimaryWhoseSnapshotsAreBad` is the simulator's. The model is unchanged, since it has no damaged tables and no timers, and only the time of a reload is new.
 
 ## Cost
 

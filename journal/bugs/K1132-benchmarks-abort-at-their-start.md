@@ -20,7 +20,7 @@ Both trust local users.
 
 ## Test
 
-None. CI builds both, but runs neither.
+`ctest` runs both, as `resp_benchmark_runs` and `library_benchmark_runs`.
 
 ## Cost
 

@@ -22,7 +22,8 @@ A node that is away for all 48 epochs never finds the loss. That is part of K990
 
 ## Test
 
-`test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls`.
+`test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls`. `LastCopy.OutlastsMoreElectionsThanARestartedVoterRecalls` is the simulator's.
+The model is unchanged. It has no plain replicas, and no state in which an acknowledged write has been lost, which is where this rule begins.
 
 ## Cost
 

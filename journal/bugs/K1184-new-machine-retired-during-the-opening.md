@@ -20,11 +20,11 @@ While a seat's vacancy is only proposed, the primary ignores newcomers to it, as
 
 ## Test
 
-`test_a_new_machine_fills_a_seat_whose_retirement_is_still_opening`.
+`test_a_new_machine_fills_a_seat_whose_retirement_is_still_opening`. `RetiredVoters.ANewMachineThatStartsDuringASlowOpeningFillsTheSeat` is the simulator's. The model in `tenures.pml` has the rule, and breaks without it.
 
 ## Cost
 
-The new machine's snapshot starts only once the epoch is open. If `retire` is still waiting when that machine starts, it may end with an error although the old folder is retired. `status` shows the outcome.
+The new machine's snapshot starts only once the epoch is open.
 
 ## Tries and wrong guesses
 

@@ -21,6 +21,7 @@ The command fails if any voter is done as soon as it is told, and says that no l
 ## Test
 
 `test_an_order_for_a_vacant_seat_does_not_pass_for_a_retirement`. `test_a_voter_that_was_only_cut_off_never_regains_its_seat` expected the false success, and now expects the refusal.
+The rule has since moved into the voters, where `RetiredVoters.AnOrderForAVacantSeatIsRefusedWhileThereIsAPrimary` tests it in the simulator. The model is unchanged, since it has no replies to an operator.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # K1250: a voter's second process can save a promise that its start refuses
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,15 +19,15 @@ A founding waits until all five voters have synced its opening, so it takes a pr
 
 ## Fix
 
-None yet. [newcomer-by-its-disk.patch](../../experiments/newcomer-by-its-disk.patch) extends the rule to a voter whose folder has never held any of a log. Its test passes, but it has not been through the simulator's other tests or fresh seeds.
+The rule now also covers a voter whose folder has never held any of a log (`Log::has_synced`). Every voter that a founding counted has synced its opening, so this takes the founding from no voter that the cluster needs.
 
 ## Test
 
-`Founding.LeavesATwinAbleToStartWhoseDiskWasBehindTheOpening`, which is in that patch. It fails without the patch's change to `Membership::settle()`.
+`Founding.LeavesATwinAbleToStartWhoseDiskWasBehindTheOpening` was expected to fail, and now passes. So does seed 71240. The model is unchanged, since it does not say which files a start refuses.
 
 ## Cost
 
-None is expected.
+None.
 
 ## Tries and wrong guesses
 

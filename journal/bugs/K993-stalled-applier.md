@@ -31,7 +31,7 @@ One `Latch` replaces the three kinds of lock that appliers, shards and the seque
 ## Test
 
 `StalledThreads.*` in the simulator, and `tidecast sim --stalls`, of which 1,500 fresh seeds showed no fault of this change. `test_stalled_threads.py` steps a real thread into its work with `ptrace`, and fails on 0.7.0.
-No test stalls a shard, or a warm primary's applier. The model has no table, so it is unchanged.
+No test stalls a shard, or a warm primary's applier. The model is unchanged. Such a voter only stops standing, and the model never makes a voter stand.
 
 ## Cost
 

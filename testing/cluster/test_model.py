@@ -131,6 +131,11 @@ def test_interrupted_retirements_shut_out_a_third_folder_only_without_the_pardon
     assert "assertion violated at_most_two_are_shut_out " in tenures("ELECTIONS=2 NO_PARDON")
 
 
+def test_a_newcomer_that_is_answered_during_an_opening_is_retired_by_it():
+    report = spin.search(spin.MODELS / "tenures.pml", "ELECTIONS=1 ANSWER_WHILE_OPENING")
+    assert "assertion violated only_a_later_election_retires_a_newcomer " in report, report
+
+
 def test_every_rule_of_the_model_is_tried():
     assert sorted(spin.rules_of(MODEL)) == sorted(RULES)
 

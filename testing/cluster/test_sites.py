@@ -90,6 +90,17 @@ def await_closed(lab, reason):
         assert error_of(lab.client(node), "PUT", "k", "closed").startswith(f"NOTLIVE {reason}")
 
 
+def test_the_link_between_two_sites_goes_before_their_nodes(start_sites):
+    """Or on busy cores it would carry nothing in time."""
+    tasks = [task for lab in start_sites()[:2]
+             for task in Path(f"/proc/{lab.status()['supervisor']}/task").iterdir()]
+    nice = set()
+    for task in tasks:
+        with suppress(FileNotFoundError, ProcessLookupError):  # The thread of a call that has ended.
+            nice.add(((task / "comm").read_text().strip(), os.getpriority(os.PRIO_PROCESS, int(task.name))))
+    assert {pair for pair in nice if pair[0] in ("gateway", "long-wire")} == {("gateway", -20), ("long-wire", -20)}
+
+
 def test_pairing_asks_for_strictness_and_only_a_partner_is_promoted(start_sites, tmp_path):
     live, warm, _ = start_sites(strict=None)
     number = live.client().call("PUT", "k", "v")

@@ -22,8 +22,9 @@ typedef Opening {
 Voter voter[SEATS];
 Opening opening[ELECTIONS + 1];
 byte elections;
+byte expected; /* By an empty machine for the last seat, if the last election's winner has answered it. */
 byte a, b, excused; /* The step being taken. Zero between steps. */
-hidden byte i, j, count, may_win, at_most_two_are_shut_out;
+hidden byte i, j, count, may_win, at_most_two_are_shut_out, only_a_later_election_retires_a_newcomer;
 
 #define IS_SHUT_OUT(v) (voter[v].own < voter[v].newest[v])
 /* Succession::admits() */
@@ -43,6 +44,7 @@ inline elect() {
   :: may_win ->
     printf("voter %d wins without the set %d\n", a, excused);
     elections++;
+    expected = 0;
     for (i : 0 .. SEATS - 1) { if :: !HAS(excused, i) -> voter[i].epoch = elections; learn(a, i) :: else fi }
     NEW.primary = a;
     NEW.vacant = excused;
@@ -72,7 +74,25 @@ inline sync_opening() {
   skip
 }
 
+/* Succession::admits() at a primary, and on_welcome(). */
+inline answer_newcomer() {
+#ifndef ANSWER_WHILE_OPENING
+  may_win = !HAS(OWN.vacant, SEATS - 1) || voter[a].newest[SEATS - 1] >= OWN.vacated[SEATS - 1];
+#else
+  may_win = true;
+#endif
+  if
+  :: may_win && !IS_SHUT_OUT(a) ->
+    printf("voter %d answers a newcomer\n", a);
+    expected = voter[a].newest[SEATS - 1] + 1
+  :: else
+  fi
+}
+
 inline check() {
+  only_a_later_election_retires_a_newcomer =
+    expected == 0 || voter[NEW.primary].newest[SEATS - 1] < expected || !HAS(NEW.vacant, SEATS - 1);
+  assert(only_a_later_election_retires_a_newcomer);
   count = 0;
   for (i : 0 .. SEATS - 1) { count = count + IS_SHUT_OUT(i) }
   at_most_two_are_shut_out = count <= 2;
@@ -100,6 +120,7 @@ active proctype voters() {
       choose(a);
       d_step { if :: voter[a].epoch > 0 && ADMITS(a, OWN.primary) -> sync_opening() :: else fi; check() }
     }
+  :: atomic { elections > 0 && expected == 0 -> a = NEW.primary; d_step { answer_newcomer(); check() } }
   :: atomic {
       /* A beacon. Even a folder that is shut out sends them, and learns from them. */
       choose(a);

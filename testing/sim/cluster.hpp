@@ -16,7 +16,8 @@ struct Machine {
   bool is_corrupt = false;     // Its folder was damaged on purpose.
   bool is_stranger = false;    // Its folder is of another history, which the oracle does not know.
   bool is_retired = false;
-  double slowdown = 1;  // Of its processor.
+  bool garbles_snapshots = false;  // None that it gives can be loaded.
+  double slowdown = 1;             // Of its processor.
   Duration date_error{};
   // Until then, another program has its core for every other slice of time.
   Instant shares_core_until{};

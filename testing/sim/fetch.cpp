@@ -104,13 +104,16 @@ bool Fetch::give_snapshot() {
           snapshot::Records::omitted, snapshot::Purpose::catch_up);
     }
     const std::size_t before = pipe_.unread().size();
-    is_written_ = writer_->step(pipe_.sink()) == Step::done;
+    const Sink garble = [&](Bytes bytes) { pipe_.sink()(Buffer(bytes.size(), std::byte{0x55})); };
+    const bool is_garbled = donor_->machine().garbles_snapshots;
+    is_written_ = writer_->step(is_garbled ? garble : pipe_.sink()) == Step::done;
+    has_wrong_hash_ |= is_garbled;
     in_flight_ += pipe_.unread().size() - before;
     has_begun_ |= pipe_.unread().size() > before;
     if (is_written_) {
       const log::Point& end = writer_->end();
-      has_wrong_hash_ = had_damaged_donor_ &&
-                        cluster_.oracle.find(end.epoch, end.sequence).fate.hash != writer_->end_hash();
+      has_wrong_hash_ |= had_damaged_donor_ &&
+                         cluster_.oracle.find(end.epoch, end.sequence).fate.hash != writer_->end_hash();
       writer_.reset();
     }
   }

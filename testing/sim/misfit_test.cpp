@@ -71,5 +71,20 @@ TEST_F(SecondTable, AWriteIsAnsweredThoughAllWhoHoldItLoseTheirTablesBeforeItCom
   EXPECT_EQ(count(Event::step_down), 0U);
 }
 
+// As when its table is wrong. Only an open epoch could depose it.
+TEST_F(SecondTable, VotersLoadTheirOwnDisksUnderAPrimaryWhoseSnapshotsAreBad) {
+  kill(4);
+  machine(0).garbles_snapshots = true;
+  impose(fault::Partition{nodes({0})});
+  for (const NodeId standby : {1, 2, 3}) process(standby).table().store().on_damage();
+  run_until([&] { return !process(0).peer().is_primary(); });
+  cluster().network.heal();
+  run_until([&] { return process(1).peer().counters().snapshots_refused > 0; });
+  ASSERT_TRUE(process(0).peer().is_primary());
+  ASSERT_FALSE(log(0).is_epoch_open());
+  run_until([&] { return process(1).is_serving(); });
+  EXPECT_GT(count(Event::table_from_disk), 0U);
+}
+
 }  // namespace
 }  // namespace tidecast::sim

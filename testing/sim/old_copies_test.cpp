@@ -45,5 +45,62 @@ TEST_F(OldCopies, StayRefusedOnceThatReplicaIsLost) {
   EXPECT_EQ(cluster().oracle.newest_epoch(), last);
 }
 
+// The oracle lets no answered write go. So the standbys that hold this one have stalled, and never apply it.
+class LastCopy : public Directed {
+ protected:
+  void SetUp() override {
+    scenario.nodes = kVoters + 1;
+    scenario.most_appliers = 3;
+    scenario.history_length = 3;
+    scenario.checkpoint_after = 1 << 14;
+    start();
+    for (const NodeId standby : {1, 2}) {
+      while (!process(standby).stall(Process::Helper::applier, 0s)) restart(standby);
+    }
+    trial->stop_writing();
+    run(5);
+    kill(3);
+    kill(4);
+    const std::array copies{machine(0).folder, machine(1).folder, machine(2).folder};
+    for (const NodeId standby : {1, 2})
+      ASSERT_TRUE(process(standby).stall(Process::Helper::applier, kForEver));
+    const Position before = log(0).end().position;
+    submit({.steps = {{writes::Verb::put, 0, {.size = 16}}}});
+    run_until([&] { return log(kReplica).known_acknowledged() > before; });
+
+    impose(fault::Partition{nodes({kReplica})});
+    for (NodeId voter = 0; voter < kMajority; voter++) kill(voter);
+    for (NodeId voter = 0; voter < kMajority; voter++) machine(voter).folder = copies[voter];
+    for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+    run_until([&] { return process(0).is_serving(); });
+    cluster().network.heal();
+    run_until([&] { return process(kReplica).peer().voters_lack_acknowledged(); });
+  }
+  void restart(NodeId voter) {
+    cluster().kill(machine(voter), kTimeout);
+    run_until([&] { return machine(voter).process && process(voter).is_serving(); });
+  }
+  void lead(NodeId voter) {
+    run_until([&] {
+      if (Process* primary = cluster().primary()) primary->hand_over(voter);
+      return process(voter).peer().is_primary() && log(voter).is_epoch_open();
+    });
+  }
+};
+
+TEST_F(LastCopy, OutlastsMoreElectionsThanARestartedVoterRecalls) {
+  const log::Point last = log(kReplica).end();
+  for (const NodeId voter : {0, 1, 2, 3, 4}) lead(voter);
+  trial->resume_writing();
+  const Position far = log(4).end().position;
+  run_until([&] { return machine(0).folder.label.end.position > far; });
+  restart(0);
+  ASSERT_GT(log(0).epochs().entries().front().epoch, last.epoch);
+  lead(0);
+  run(50);
+  EXPECT_TRUE(process(kReplica).peer().voters_lack_acknowledged());
+  EXPECT_EQ(log(kReplica).end().position, last.position);
+}
+
 }  // namespace
 }  // namespace tidecast::sim
