@@ -98,7 +98,8 @@ def test_the_link_between_two_sites_goes_before_their_nodes(start_sites):
     for task in tasks:
         with suppress(FileNotFoundError, ProcessLookupError):  # The thread of a call that has ended.
             nice.add(((task / "comm").read_text().strip(), os.getpriority(os.PRIO_PROCESS, int(task.name))))
-    assert {pair for pair in nice if pair[0] in ("gateway", "long-wire")} == {("gateway", -20), ("long-wire", -20)}
+    for thread in ("gateway", "long-wire"):
+        assert {value for name, value in nice if name == thread} == {-20}
 
 
 def test_pairing_asks_for_strictness_and_only_a_partner_is_promoted(start_sites, tmp_path):

@@ -54,9 +54,13 @@ class RetiredVoters : public Directed {
     return cluster().primary()->node;
   }
   void expect_shut_out(NodeId voter) {
+    expect_retired(voter);
+    EXPECT_NE(cluster().primary()->peer().log().end().roster[voter], process(voter).incarnation);
+  }
+  // A newcomer may be named in a roster before the first beacon tells it, but it never takes a tenure.
+  void expect_retired(NodeId voter) {
     run(30);
     EXPECT_FALSE(process(voter).is_serving());
-    EXPECT_NE(cluster().primary()->peer().log().end().roster[voter], process(voter).incarnation);
     EXPECT_THAT(process(voter).peer().warnings(process(voter).clock().now()),
                 Contains(HasSubstr("or retired")));
   }
@@ -299,7 +303,7 @@ TEST_F(RetiredVoters, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
     cluster().start(machine(4));
   };
   swap_machines();
-  expect_shut_out(4);
+  expect_retired(4);
   swap_machines();
   run_until([&] { return process(4).is_serving(); });
 }
@@ -321,7 +325,9 @@ TEST_F(RetiredVoters, NorDoesOneThatWasCutOffThroughoutThoughTheVotersDateLeaps)
   cluster().kill(present, kForEver);
   run(5);
   cluster().network.attach(process(4));
-  expect_shut_out(4);
+  expect_retired(4);
+  cluster().start(present);
+  run_until([&] { return present.process->is_serving(); });
 }
 
 TEST_F(RetiredVoters, ANewMachineThatStartsDuringASlowOpeningFillsTheSeat) {

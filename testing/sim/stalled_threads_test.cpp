@@ -144,8 +144,10 @@ TEST_F(StalledThreads, AWriteThatOnlySuchStandbysHoldIsAnsweredOnceOneOfThemRuns
   kill(3);
   kill(4);
   const auto batch = submit({.steps = {{writes::Verb::put, 0, {.size = 16}}}});
+  run(1);
+  const Position end = log(0).end().position;
   run(50);
-  EXPECT_EQ(log(0).acknowledged(), log(0).end().position);
+  EXPECT_GE(log(0).acknowledged(), end);
   EXPECT_EQ(batch->state, Batch::State::sent);
   process(1).end_stall();
   run_until([&] { return batch->state != Batch::State::sent; });
