@@ -127,6 +127,12 @@ void time_with_bare_node(const Plan& plan, std::size_t count) {
 
 int main(int argc, char** argv) {
   using namespace tidecast::bench;
+  if (argc == 2 && std::string_view(argv[1]) == "--brief") {  // Only shows that it runs.
+    Shape shape = trading({});
+    shape.keys = 20'000;
+    time_with_bare_node(Plan(shape), 1);
+    return 0;
+  }
   const std::size_t clients = argc > 1 ? tidecast::parse_whole<std::size_t>(argv[1]).value_or(0) : 1;
   if (clients == 0 || clients > kMaxLanes) {
     fmt::print(stderr, "usage: library_benchmark [CLIENTS [SERVER]], with 1 to {} clients\n", kMaxLanes);
