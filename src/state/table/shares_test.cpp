@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "table/scan.hpp"
 #include "table/test_table.hpp"
 
 namespace tidecast::table {
@@ -21,6 +22,17 @@ TEST(Shares, NoStoreReachesAKeyOfAnotherOrOneWhoseSlotsAdjoinAnothers) {
     EXPECT_EQ(table.store(0).reaches(table.view().key(user(key))), home == border - 2);
     EXPECT_EQ(table.store(1).reaches(table.view().key(user(key))), home == border + 1);
   }
+}
+
+TEST(Shares, NoScanEndsAfterAPutThatBelongsToNoWrite) {
+  Table table(1 << 16);
+  table.run_ahead();
+  const Exposure exposure(table.storage());
+  ASSERT_TRUE(table.share_out(Shares(table.view(), 1), 4096, {1}));
+  ASSERT_TRUE(table.put(user("written"), {}, table.applied() + 1));
+  EXPECT_NO_THROW(exposure.is_published());
+  ASSERT_TRUE(table.put(user("stray"), {}, table.applied()));
+  EXPECT_THROW(exposure.is_published(), Error);
 }
 
 TEST(Shares, ThreadsFillAndEmptyOneTableAtOnce) {

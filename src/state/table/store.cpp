@@ -30,6 +30,11 @@ View::Place Store::locate_to_replace(const Key& key) {
   return place;
 }
 
+// Other threads change their shares after a write was decided, but before it is published.
+bool Store::is_within_a_write(Sequence by) const {
+  return storage_.is_shared_out ? storage_.header().applied < by.value : rollback_.begun() != rollback_.decided();
+}
+
 [[gnu::flatten]] bool Store::put(const Key& key, Bytes value, Sequence by) {
   if (key.bytes.size() > kMaxKeyBytes || value.size() > kMaxValueBytes) return false;
   const Heap::SizeClass size_class = class_of(Shape::of(key.space, key.bytes.size(), value.size()));
@@ -46,7 +51,7 @@ View::Place Store::locate_to_replace(const Key& key) {
   if (compactions() != compactions_before) old = view().locate(key);
 
   if (rollback_.is_started()) {
-    if (!storage_.is_shared_out && rollback_.begun() == rollback_.decided()) storage_.has_stray_put = true;
+    if (!is_within_a_write(by)) storage_.has_stray_put = true;
     if (!old) undo_.note_nothing(key, by);
     if (old) is_in_place ? undo_.note_value(view().at(old.offset), by) : note_freed(old.offset, by);
   }

@@ -74,6 +74,7 @@ class Store {  // NOLINT(clang-analyzer-optin.performance.Padding)
  private:
   friend class Table;  // It clears, saves, restores and gathers all this.
 
+  bool is_within_a_write(Sequence by) const;
   View::Place locate_to_replace(const Key& key);
   void note_freed(std::uint64_t place, Sequence by);
   void count(const Key& key, std::uint64_t growth, std::int64_t more_keys);
