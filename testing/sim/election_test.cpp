@@ -210,6 +210,9 @@ TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
 
   for (const NodeId voter : {0, 1}) replace(voter, old[voter]);
   collect_votes(nodes({0, 1}), 0.7);
+  // It also sleeps through its last call, which the other voters do not hear.
+  world.run_until(world.now() + scenario.timers.last_call());
+  collect_votes(nodes({0, 1}), 0.1);
   EXPECT_EQ(process(0).peer().epoch(), Epoch{2});
   EXPECT_FALSE(process(2).peer().is_primary());
   settle_idle();
