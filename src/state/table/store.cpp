@@ -32,7 +32,8 @@ View::Place Store::locate_to_replace(const Key& key) {
 
 // Other threads change their shares after a write was decided, but before it is published.
 bool Store::is_within_a_write(Sequence by) const {
-  return storage_.is_shared_out ? storage_.header().applied < by.value : rollback_.begun() != rollback_.decided();
+  return storage_.is_shared_out ? storage_.header().applied < by.value
+                                : rollback_.begun() != rollback_.decided();
 }
 
 [[gnu::flatten]] bool Store::put(const Key& key, Bytes value, Sequence by) {
