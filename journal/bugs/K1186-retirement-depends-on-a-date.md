@@ -17,7 +17,7 @@ An empty machine first started as voter 4 with its date an hour ahead, and heard
 ## Fix
 
 No date is used. A retirement's age is now a lower bound, which voters add to by their steady clocks while they run, tell each other in beacons, and save in steps that double.
-A folder that has yet to hear of the retirement may fill that seat, once another has had it, only if this is its first run and that run is younger than the bound. A folder from an earlier run may be of any age, so it may fill only a vacant seat.
+A folder that has yet to hear of the retirement may fill that seat, once another has had it, only if this is its first run and that run is younger than the bound. A folder from an earlier run may be of any age, so it may not. [K1294](K1294-retired-folder-fills-its-vacancy.md) extends that to a vacant seat.
 
 ## Test
 

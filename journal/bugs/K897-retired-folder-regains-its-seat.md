@@ -18,7 +18,7 @@ A folder that has not joined outranks every tenure, a vacancy's included.
 
 A retirement raises the tenure to the next million. A newcomer saves the tenure that it expects at the first welcome that answers it, and counts as replaced once its seat has reached the next million.
 
-A folder that no primary has ever answered knows no tenure. So it saves the date of its first start, and beacons give the age of each seat's last retirement. If the folder is the older, and another has filled the seat since, it counts as retired. It may still fill a vacant seat, which displaces nobody.
+A folder that no primary has ever answered knows no tenure. So it saves the date of its first start, and beacons give the age of each seat's last retirement. If the folder is the older, and another has filled the seat since, it counts as retired. It may still fill a vacant seat, which displaces nobody. K1186 and K1294 have since changed both rules.
 
 ## Test
 

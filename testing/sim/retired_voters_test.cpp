@@ -350,6 +350,50 @@ TEST_F(RetiredVoters, AnOrderForAVacantSeatIsRefusedWhileThereIsAPrimary) {
   for (const NodeId voter : {0, 1, 2, 3}) expect_refusal(voter, {4}, "nothing was retired");
 }
 
+// An empty machine starts as voter 4 while the others are down, never hears them, and is retired.
+class UnansweredVoter : public RetiredVoters {
+ protected:
+  void SetUp() override {
+    start();
+    for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+    machine(4).folder = {};
+    cluster().start(machine(4));
+    cluster().network.detach(process(4));
+    run(5);
+    for (NodeId voter = 0; voter < 4; voter++) cluster().start(machine(voter));
+    run(30);
+    retire({0, 1, 2, 3}, {4});
+  }
+};
+
+TEST_F(UnansweredVoter, DoesNotFillItsVacantSeatAtItsNextStart) {
+  cluster().kill(machine(4), kTimeout);
+  expect_retired(4);
+  kill(4);
+  machine(4).folder = {};
+  trial->settle();
+}
+
+TEST_F(UnansweredVoter, DoesNotFillItsVacantSeatInItsFirstRun) {
+  cluster().network.attach(process(4));
+  run(50);
+  expect_open_bug("K1294", [&] { EXPECT_FALSE(process(4).is_serving()); });
+}
+
+// Those raised the tenure by one, as a replacement does.
+TEST_F(RetiredVoters, AFolderThatHadYetToJoinStaysOutAfterARetirementByAnOlderRelease) {
+  start();
+  kill(4);
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  run_until([&] { return process(4).is_serving(); });
+  kill(4);
+  machine(4).folder = {.promise = {.has_run_empty = true}};
+  cluster().start(machine(4));
+  run(50);
+  expect_open_bug("K1293", [&] { EXPECT_FALSE(process(4).is_serving()); });
+}
+
 TEST_F(RetiredVoters, ANewMachineReplacesTheVoterOfASeatThatWasOnceRetired) {
   start();
   cut_power({0, 1, 2, 3});

@@ -75,6 +75,17 @@ TEST_F(DiskTest, RecoveryAppliesOnlyWhatARecordCallsCommitted) {
   expect_whole_log(voter);
 }
 
+TEST_F(DiskTest, AnEmptyFolderOfAnOlderVersionDoesNotPassForANewOne) {
+  EXPECT_FALSE(Voter(options).disk.recovered().promise.has_run_empty);
+  {
+    const Folder folder(options.folder, Folder::Access::create);
+    wal::File file(folder.promise(), wal::File::Mode::update);
+    // Those versions have zeros in the later fields.
+    for (const std::uint64_t offset : {0UL, wal::kBlock}) wal::write_label(file, offset, kPromiseMagic, {});
+  }
+  EXPECT_TRUE(Voter(options).disk.recovered().promise.has_run_empty);
+}
+
 TEST_F(DiskTest, TheEpochIsTheHigherOfPromiseAndLog) {
   const log::Promise promise{Epoch{3}, Incarnation{1, 2}, true};
   Voter(options).save(promise);

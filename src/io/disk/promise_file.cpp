@@ -23,7 +23,7 @@ struct Fields {
   std::uint64_t installs = 0;                          // Zero before version 6.
   ClusterId origin;                                    // Zero before version 6.
   std::array<std::int64_t, kVoters> retired_ns_ago{};  // Likewise.
-  std::uint64_t has_run_empty = 0;                     // Likewise.
+  std::uint64_t has_not_run_empty = 0;                 // Likewise, since an older folder may have.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
@@ -39,7 +39,7 @@ void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, co
   fields.restore_at = promise.restore_at;
   fields.origin = promise.origin;
   fields.retired_ns_ago = promise.retired_ns_ago;
-  fields.has_run_empty = promise.has_run_empty;
+  fields.has_not_run_empty = !promise.has_run_empty;
   if (promise.voter) fields.voter_plus_one = *promise.voter + 1;
   for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
@@ -80,7 +80,7 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   promise_.restore_at = newest->restore_at;
   promise_.origin = newest->origin;
   promise_.retired_ns_ago = newest->retired_ns_ago;
-  promise_.has_run_empty = newest->has_run_empty != 0;
+  promise_.has_run_empty = newest->has_not_run_empty == 0;
   if (newest->voter_plus_one != 0) promise_.voter = static_cast<NodeId>(newest->voter_plus_one - 1);
   manifest_ = newest->manifest;
   origin_ = {newest->first_segment, newest->installs};

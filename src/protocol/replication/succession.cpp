@@ -54,10 +54,11 @@ std::array<std::int64_t, kVoters> Succession::retired_ns_ago() const {
 void Succession::age_retirements(Instant now) {
   const Duration passed = std::max(now - std::exchange(aged_, std::max(now, aged_)), Duration{});
   // A folder that no primary has answered expects no tenure. If it may be older than its seat's retirement,
-  // and another has filled that seat since, it takes the least, and so knows that it was retired.
+  // it takes the least, and so knows that it was retired. A first run may still fill a vacant seat, since a
+  // rightful one can begin before the retirement's epoch opens, or before the voters start again.
   if (node_ < kVoters && own_ == kNewcomer && retired_ago_[node_] == 0s && heard_ago_[node_] != 0s) {
     const bool is_filled = newest_[node_] % kTenuresPerRetirement != 0;
-    if (is_filled && (!born_ || aged_ - *born_ > heard_ago_[node_])) held_[node_] = 1;
+    if (was_unanswered_ || (is_filled && (!born_ || aged_ - *born_ > heard_ago_[node_]))) held_[node_] = 1;
   }
   for (NodeId seat = 0; seat < kVoters; seat++) {
     Duration& age = retired_ago_[seat];

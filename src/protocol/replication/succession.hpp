@@ -85,6 +85,7 @@ class Succession {
   Instant aged_;
   // When the folder first started empty, unless that was in an earlier run.
   const std::optional<Instant> born_;
+  const bool was_unanswered_ = !born_ && node_ < kVoters && held_[node_] == 0;  // In every earlier run.
   std::optional<NodeId> served_as_;
   bool is_pardon_unsynced_ = false;
   std::optional<Incarnation> seated_;
