@@ -1,3 +1,4 @@
+#include "disk/promise_file.hpp"
 #include "disk/checkpoint_file.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "wal/last_batch.hpp"
@@ -236,6 +237,24 @@ TEST_F(WatchTest, APromiseFromBeforeARemakeDoesNotPassForTheNewOne) {
   remake(voter);
   overwrite(promise, earlier);
   EXPECT_TRUE(notices(voter));
+}
+
+TEST_F(WatchTest, RotInTheNewerCopyOfThePromiseTakesBackNoVote) {
+  options.proofread_rest = 10ms;
+  const fs::path promise = options.folder / "promise";
+  {
+    Voter voter(options);
+    write(voter, 1);
+    voter.save({.epoch = Epoch{7}});
+    const std::uint64_t newer = PromiseFile(promise, wal::File::Mode::read).saves() % 2 * wal::kBlock;
+    const auto written = fs::last_write_time(promise);
+    flip_byte(promise, newer + 100);
+    fs::last_write_time(promise, written);
+    ASSERT_TRUE(notices(voter));
+    remake(voter);
+    EXPECT_EQ(PromiseFile(promise, wal::File::Mode::read).promise().epoch, Epoch{7});
+  }
+  expect_to_start();
 }
 
 TEST_F(WatchTest, CountsOutlastTheFiles) {

@@ -25,9 +25,9 @@ struct Parts {
         failure(around.progressed),
         checkpointer(around.options, folder, *contents, around.feed, failure, around.totals),
         keeper(around.options, *contents, checkpointer, failure, around.totals, around.ring.size() / 2),
-        proofreader(around.options, folder, contents->catalog, failure),
         log({around.options, around.ring, folder, contents->catalog, promise, checkpointer, keeper, failure,
-             around.progressed, around.totals}) {}
+             around.progressed, around.totals}),
+        proofreader(around.options, folder, contents->catalog, log, failure) {}
 
   const Folder folder;
   const std::shared_ptr<Contents> contents;  // Shared with readers of the log, which may outlive the rest.
@@ -35,8 +35,8 @@ struct Parts {
   Failure failure;
   Checkpointer checkpointer;
   SegmentKeeper keeper;
-  Proofreader proofreader;
   LogThread log;
+  Proofreader proofreader;
 };
 
 }  // namespace tidecast::disk

@@ -27,10 +27,11 @@ wal::Damage damage_at(const wal::SegmentReader& reader, std::uint64_t offset) {
 }  // namespace
 
 Proofreader::Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog,
-                         Failure& failure)
+                         const LogThread& log, Failure& failure)
     : options_(options),
       folder_(folder),
       catalog_(catalog),
+      log_(log),
       failure_(failure),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -45,7 +46,7 @@ void Proofreader::run(const std::stop_token& stop) {
       round_steps_ = 0;
       try {
         proofread(folder_.promise(),
-                  [](const wal::Entry& file) { const PromiseFile promise(file, wal::File::Mode::read); });
+                  [&](const wal::Entry& file) { read_promise(file); });
         read_checkpoint();
         read_segments();
       } catch (const wal::Blocked&) {  // NOLINT(bugprone-empty-catch): the next round tries again.
@@ -56,6 +57,16 @@ void Proofreader::run(const std::stop_token& stop) {
   } catch (const std::exception& error) {
     failure_.record(error);
   }
+}
+
+// Either copy alone would pass at a start, but the older one takes back the last save.
+void Proofreader::read_promise(const wal::Entry& file) const {
+  const std::uint64_t saves = log_.promise_saves();
+  // A save can tear the newer copy under a read, but only once another has replaced the older.
+  for (int read = 0; read < 2; ++read) {
+    if (PromiseFile(file, wal::File::Mode::read).saves() >= saves) return;
+  }
+  throw wal::Damage(file, "its newer copy is not valid");
 }
 
 void Proofreader::read_checkpoint() {

@@ -5,6 +5,7 @@
 
 #include "disk/failure.hpp"
 #include "disk/folder.hpp"
+#include "disk/log_thread.hpp"
 #include "disk/options.hpp"
 #include "wal/catalog.hpp"
 
@@ -14,7 +15,7 @@ namespace tidecast::disk {
 // memory can still replace them. It records what it finds as a Failure.
 class Proofreader {
  public:
-  Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog, Failure& failure);
+  Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog, const LogThread& log, Failure& failure);
 
   // Starts the next round without a rest. Any thread.
   void hurry() { is_hurried_ = true; }
@@ -23,6 +24,7 @@ class Proofreader {
   struct Stopped {};
 
   void run(const std::stop_token& stop);
+  void read_promise(const wal::Entry& file) const;
   void read_checkpoint();
   void read_segments();
   // Returns the offset after the last batch that holds part of the log.
@@ -37,6 +39,7 @@ class Proofreader {
   const Options& options_;
   const Folder& folder_;
   const wal::Catalog& catalog_;
+  const LogThread& log_;
   Failure& failure_;
   std::atomic<bool> is_hurried_{false};
   std::stop_token stop_;
