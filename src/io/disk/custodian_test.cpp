@@ -1,5 +1,5 @@
-#include "disk/promise_file.hpp"
 #include "disk/checkpoint_file.hpp"
+#include "disk/promise_file.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "wal/last_batch.hpp"
 

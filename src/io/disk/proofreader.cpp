@@ -45,8 +45,7 @@ void Proofreader::run(const std::stop_token& stop) {
         pause(std::min(rest, kRestStep));
       round_steps_ = 0;
       try {
-        proofread(folder_.promise(),
-                  [&](const wal::Entry& file) { read_promise(file); });
+        proofread(folder_.promise(), [&](const wal::Entry& file) { read_promise(file); });
         read_checkpoint();
         read_segments();
       } catch (const wal::Blocked&) {  // NOLINT(bugprone-empty-catch): the next round tries again.

@@ -15,7 +15,8 @@ namespace tidecast::disk {
 // memory can still replace them. It records what it finds as a Failure.
 class Proofreader {
  public:
-  Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog, const LogThread& log, Failure& failure);
+  Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog, const LogThread& log,
+              Failure& failure);
 
   // Starts the next round without a rest. Any thread.
   void hurry() { is_hurried_ = true; }
