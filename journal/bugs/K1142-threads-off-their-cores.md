@@ -16,11 +16,11 @@ They took the cores of the thread that started them.
 
 ## Fix
 
-The door is given its cores. The node's first thread moves to the background cores once the table is loaded, so threads that it starts through a library inherit those.
+The door is given its cores, which without that setting are those that the process had at its start. A later tester found that second case still unfixed. The node's first thread moves to the background cores once the table is loaded, so threads that it starts through a library inherit those.
 
 ## Test
 
-`test_threads_keep_off_the_node_s_core` looks at every thread. It fails without the fix.
+`test_threads_keep_off_the_node_s_core` looks at every thread. It fails without the fix, as does `test_without_background_cores_a_door_that_is_made_again_may_still_run_anywhere`.
 
 ## Cost
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, Cluster, appliers
+from deployed import threads_of
 from harness import eventually, tidecast
 from load import Load
 
@@ -89,3 +90,16 @@ def test_threads_keep_off_the_node_s_core(start_lab):
     Path(lab.node(3)["table"]).unlink()
     eventually(lambda: "has been made again from memory" in lab.log(3))
     assert not strays()
+
+
+def test_without_background_cores_a_door_that_is_made_again_may_still_run_anywhere(start_lab):
+    lab = start_lab(4, settings={"3:core": min(os.sched_getaffinity(0)), "3:background_cores": ""})
+
+    def door_cores():
+        door, = threads_of(lab.node(3)["pid"], "table door")
+        return os.sched_getaffinity(door)
+
+    before = door_cores()
+    Path(lab.node(3)["table"]).unlink()
+    eventually(lambda: "has been made again from memory" in lab.log(3))
+    assert door_cores() == before

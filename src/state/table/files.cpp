@@ -7,6 +7,7 @@
 #include <sys/statvfs.h>
 
 #include "base/owner.hpp"
+#include "base/threads.hpp"
 
 namespace tidecast::table {
 namespace {
@@ -137,7 +138,8 @@ std::optional<Identity> check_path(const std::string& file, const std::string& g
 Files::Files(std::string path, std::string group, std::uint64_t size, std::span<const int> cores)
     : path_(std::move(path)),
       group_(std::move(group)),
-      cores_(cores.begin(), cores.end()),
+      // A door that is made again would otherwise take the one core of the thread that makes it.
+      cores_(cores.empty() ? allowed_cores() : std::vector(cores.begin(), cores.end())),
       lock_(lock(path_)) {
   create_draft();
   ::unlink(draft_of(path_).c_str());
