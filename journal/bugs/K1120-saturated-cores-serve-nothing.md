@@ -28,7 +28,7 @@ A thread that polls is left alone, since it would starve the others.
 
 **What remains.** On two cores that nothing else used, three strict demos then passed in 204 to 254 s, and five more were stopped unfinished after about as long. Single recoveries still took up to 33 s of the 120 allowed. On cores that other tests shared, it failed 4 runs of 7.
 In one more run on shared cores, the voter that the demo had killed was not answering again in time. The priority makes that likelier, and was kept because every node's refusing is worse.
-The backlog of writes keeps the cores busy, and nothing slows writers when nodes refuse for want of a core. That rule is left to try.
+The backlog of writes keeps the cores busy, and nothing slows writers when nodes refuse for want of a core. [A rule that does](#slowing-the-writers) helped in only some runs.
 
 ## Test
 
@@ -85,3 +85,15 @@ These are the seconds until all nodes had served after each burst. Eight labs ra
 | -13 and -17 | At most 0.1 in six | Under 0.1 in three |
 
 From -8 down, half of the labs then took over a minute to restart a killed voter. One such voter had threads waiting in the kernel for an RCU grace period, which a starved thread can hold up. So -5 stays.
+
+### Slowing the writers
+
+In [this patch](../../experiments/slow-writers-for-proofs.patch), a follower that keeps up with the log but has no proof reports its present intake as its capacity, so that the pace falls until it serves.
+Six sleeping nodes and the benchmark shared two cores for 5 s at the demo's load, in turn with and without it, while builds at a low priority used those cores too.
+
+| | Refused, % | Writes a second |
+|---|---|---|
+| Without | 99, 64, 87 | About 10,000 to 20,000 |
+| With | 23, 99, 25 | Under 5,000 in the two better runs |
+
+So it took most of the writers' rate, and one run in three was no better. By reading, it would also hold a cluster at the pace's floor whenever its nodes refuse for a reason that writers do not cause, such as a slow link. It was not kept.
