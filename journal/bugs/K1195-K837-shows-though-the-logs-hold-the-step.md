@@ -1,6 +1,6 @@
 # K1195: K837 also showed when every voter's log still held the step
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,16 +16,17 @@ A checkpoint of version 5 tells only the time of its last write, and a start rep
 
 ## Fix
 
-None has landed. In `experiments/older-stamps.patch`, a start from such a checkpoint also takes the latest stamp from the log before it. [K837](K837-time-cursor-skipped-writes.md) would remain for a step that the log no longer holds.
+That of [K837](K837-time-cursor-skipped-writes.md). A point from such a checkpoint says that it lacks the latest time, so the new records are marked.
 
 ## Test
 
-`test_a_step_of_the_date_before_the_last_checkpoint_hides_no_write`, in that patch. It is not marked, since it has not been seen to fail again.
+`test_a_step_of_the_date_before_the_last_checkpoint_hides_no_write` in `upgrade.py`, which needs the program of 0.7.0, and the tests of K837, which do not.
 
 ## Cost
 
-With the patch, until its first checkpoint after the upgrade, a voter reads all of its retained log at each start.
+That of K837.
 
 ## Tries and wrong guesses
 
-The test passed with the patch, but also in four runs without it, on a very busy machine. The guess that the replica's snapshot held the only new write was wrong, since a second write changed nothing. So the patch is unproven. The next step is to see whether the unpatched replica says `GONE`, and why.
+In `experiments/older-stamps.patch`, a start from such a checkpoint also takes the latest stamp from the log before it. That reads all the retained log at each start, and still misses a step that the log no longer holds.
+Its test also passed in four runs without it, on a very busy machine.

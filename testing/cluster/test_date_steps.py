@@ -1,6 +1,8 @@
 """Restores and searches by time, after the voters' date has been set back."""
 import os
+import shutil
 import struct
+import time
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
@@ -9,8 +11,8 @@ import pytest
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY
 from harness import NEEDS_ROOT, eventually, run, tidecast
 from resp_client import ReplyError
-from test_archive import Archiver, refusal
-from test_restore import back_up
+from test_archive import Archiver, changes, refusal
+from test_restore import back_up, lose_voters, start_voters
 from test_sites import put_at_both, site, start_sites  # noqa: F401
 
 
@@ -85,6 +87,58 @@ def test_a_log_that_begins_after_the_step_skips_no_write_by_time(stepped):
     printed = tidecast("changes", "--server", lab.address(replaced), "--key", "late",
                        "--from-time", text(moment))
     assert "late" in printed.stdout
+
+
+def test_data_of_0_7_0_is_searched_by_time_only_once_its_latest_time_is_known(lab, tmp_path):
+    def search():
+        """The second of two new writes, and what a replica gives for a time between them."""
+        lab.converge(eventually(lambda: lab.client().call("PUT", "other", 1)))
+        lab.converge(lab.client().call("PUT", "other", 2))  # The replica's snapshot may hold the first.
+        request = ("CHANGES", f"@{time.time_ns() // 1000}", "PREFIX", "wanted", "WAIT", 5000)
+        wanted = lab.client().call("PUT", "wanted", 1)
+        lab.converge(wanted)
+        return wanted, eventually(lambda: numbers_given(lab.client(5), request))
+
+    shutil.unpack_archive(Path(__file__).parent / "data/written-by-0.7.tar.gz", tmp_path)
+    folders = lose_voters(lab, tmp_path / "old")
+    for folder in folders:
+        shutil.copytree(tmp_path / "folder", folder)
+    start_voters(lab, folders)
+    assert search()[1] == "GONE"
+    assert "set storage.older_writes_by" in lab.log(lab.primary())
+
+    lab.run("stop", "voters")
+    lab.run("start", "voters", f"--set=storage.older_writes_by='{text(datetime.now(timezone.utc))}'")
+    wanted, given = search()
+    assert given == f"[{wanted}]"
+
+
+def test_a_backup_with_writes_of_0_7_0_serves_a_time_only_beside_a_log_from_write_1(lab, tmp_path):
+    def by_time(backup, log):
+        """The last write but one of that log, and the words of two commands that name its time."""
+        write = [line for line in changes("--log", log, "--uncommitted") if "changes" in line][-2]
+        return (write["seq"], ("restore", backup, "--log", log, "--data", tmp_path / f"at-{write['seq']}",
+                               "--until-time", write["time"]),
+                ("--backup", backup, "--log", log, "--from-time", write["time"], "--until", write["seq"]))
+
+    shutil.unpack_archive(Path(__file__).parent / "data/written-by-0.7.tar.gz", tmp_path)
+    number, restore, listing = by_time(tmp_path / "backup", tmp_path / "folder")
+    assert f"up to {number}." in tidecast(*restore).stdout
+    assert changes(*listing)[-1]["seq"] == number
+
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("restore", tmp_path / "backup", "--data", folders[0])
+    start_voters(lab, folders)
+    lab.converge(eventually(lambda: lab.client().call("PUT", "k", "first")))
+    back_up(lab, tmp_path / "later")
+    for value in range(4):
+        lab.converge(lab.client().call("PUT", "k", value))
+    primary = lab.primary()
+    lab.client().call("PUT", "k", "last")
+    lab.run("stop", "all")
+    number, restore, listing = by_time(tmp_path / "later", folders[primary])
+    assert f"give --until {number} " in refusal(*restore)
+    assert "give --from" in refusal("changes", *listing)
 
 
 @NEEDS_ROOT

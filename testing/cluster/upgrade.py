@@ -14,7 +14,7 @@ from load import Load
 from operating import BRISK
 from resp_client import ReplyError
 from test_archive import Archiver
-from test_date_steps import shiftable_date, text
+from test_date_steps import numbers_given, shiftable_date, text
 
 OLDER = Path(os.environ["OLDER_TIDECAST"])
 
@@ -290,3 +290,31 @@ def test_a_backup_of_0_7_0_serves_no_time_before_its_writes(new_lab, tmp_path, i
         done = tidecast("changes", "--backup", backup, "--server", lab.address(0), option, moment,
                         check=False)
         assert words in done.stderr, done.stdout
+
+
+@pytest.mark.parametrize("is_told", [False, True], ids=["untold", "told"])
+def test_a_step_of_the_date_before_the_last_checkpoint_hides_no_write(new_lab, tmp_path, is_told):
+    shift, env = shiftable_date(tmp_path)
+    settings = {**STEADY, **SMALL_BUFFER, "storage.checkpoint_after": "2MiB"}
+    lab = new_lab(tmp_path / "lab", program=[OLDER])
+    lab.up(5, memory="8MiB", settings=settings, env=env)
+    client = lab.client()
+    shift(2)
+    ahead = client.call("PUT", "ahead", "v")
+    shift(0)
+    client.call("PUT", "other", "v")
+    eventually(lambda: client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(10)]) and
+               all(lab.info(voter)["checkpoints"] for voter in VOTERS))
+    lab.converge()
+    lab.run("stop", "all")
+    lab.down()
+
+    now = datetime.now(timezone.utc)
+    if is_told:
+        settings["storage.older_writes_by"] = repr(text(now + timedelta(hours=2, seconds=1)))
+    lab = new_lab(tmp_path / "lab")
+    lab.up(5, memory="8MiB", settings=settings, env=env)
+    for value in "wx":
+        lab.converge(lab.client().call("PUT", "other", value))
+    request = ("CHANGES", f"@{int((now.timestamp() + 3600) * 1e6)}", "PREFIX", "ahead", "WAIT", 500)
+    assert [numbers_given(lab.client(node), request) for node in (0, 5)] == [f"[{ahead}]", "GONE"]

@@ -109,8 +109,14 @@ class Printer {
     if (style_.until < style_.from) fail("--until is before the first write to print, {}", style_.from.value);
     if (!book_) reached_ = {style_.from.value - 1};
     if (book_) check_backups_time();
-    is_start_sure_ = book_ || options.from || !options.from_unix_us || reached_ == Sequence{};
-    if (!book_ && !options.from && options.from_unix_us) skip_to_time(*options.from_unix_us);
+    is_start_sure_ = (book_ && !book_->point.lacks_older_times) || options.from || !options.from_unix_us ||
+                     reached_ == Sequence{};
+    if (options.from || !options.from_unix_us) return;
+    if (!book_) {
+      skip_to_time(*options.from_unix_us);
+    } else if (!is_start_sure_) {
+      is_start_sure_ = last_before(*options.from_unix_us).has_value();
+    }
   }
 
   void run() try {
@@ -178,11 +184,14 @@ class Printer {
         first.value);
   }
 
+  std::optional<Sequence> last_before(std::int64_t unix_us) {
+    unix_us = std::clamp<std::int64_t>(unix_us, 0, kMaxSequence);
+    return stored_ ? stored_->find_time(1000 * unix_us) : find_time(*contacts_, unix_us);
+  }
+
   // Reading begins with the last record before that time, which shows that none is missing.
   void skip_to_time(std::int64_t unix_us) {
-    unix_us = std::clamp<std::int64_t>(unix_us, 0, kMaxSequence);
-    const std::optional<Sequence> before =
-        stored_ ? stored_->find_time(1000 * unix_us) : find_time(*contacts_, unix_us);
+    const std::optional<Sequence> before = last_before(unix_us);
     is_start_sure_ |= before.has_value();
     if (before > reached_) reached_ = std::min(*before, style_.until) - 1;
   }

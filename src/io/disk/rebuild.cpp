@@ -65,7 +65,7 @@ OpeningRecord make_seed_opening(const log::Point& end, const Seen& seen) {
   OpeningRecord opening = make_opening(end, {}, end.sequence, seen, false);
   opening.header.count = 0;
   const std::int64_t stamp = end.numbered_unix_ns;
-  opening.header.unix_ns = log::is_lagging(stamp) ? stamp : log::stamp_after(end.latest_unix_ns, stamp);
+  opening.header.unix_ns = log::is_lagging(stamp) ? stamp : log::stamp_after(end.latest_possible_ns(), stamp);
   return opening;
 }
 
@@ -164,6 +164,12 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& b
   log.expect_to_prove_time(reached);
   if (!last || backup.latest_unix_ns > unix_ns || log.reaches_time_by(unix_ns + 1, backup.sequence))
     fail("the backup may hold writes from after that time: use an older backup");
+  if (backup.lacks_older_times && !log.vouches_for(unix_ns + 1)) {
+    fail(
+        "nothing shows that the backup's writes of 0.7.0 or earlier are all stamped before that time: unless "
+        "a clock was set back over it, give --until {} in place of --until-time",
+        last->value);
+  }
   return *last;
 }
 

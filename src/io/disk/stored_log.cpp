@@ -185,6 +185,12 @@ std::optional<Sequence> StoredLog::search(decltype(log::find_time)& find, std::i
 
 std::optional<Sequence> StoredLog::find_time(std::int64_t unix_ns) { return search(log::find_time, unix_ns); }
 
+bool StoredLog::vouches_for(std::int64_t unix_ns) try {
+  return find_time(unix_ns).has_value();
+} catch (const wal::Damage&) {
+  return false;
+}
+
 bool StoredLog::reaches_time_by(std::int64_t unix_ns, Sequence last) try {
   bool is_in_retained = false;
   const auto look = [&](const log::Record& record) {

@@ -57,6 +57,8 @@ class StoredLog {
 
   // As log::find_time().
   std::optional<Sequence> find_time(std::int64_t unix_ns);
+  // Whether it shows that it lacks no write which is stamped then or later, before the first that it has.
+  bool vouches_for(std::int64_t unix_ns);
   // Whether it has a write up to `last` that is stamped then or later. A backup from before version 6
   // knows only its last write's time, so only this shows that it holds a later one.
   bool reaches_time_by(std::int64_t unix_ns, Sequence last);

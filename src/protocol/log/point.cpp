@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "log/time_search.hpp"
 
 namespace tidecast::log {
 
@@ -37,6 +38,7 @@ void Point::advance(const Record& record) {
   }
   if (header.kind == RecordKind::writes) {
     latest_unix_ns = std::max(latest_unix_ns, header.unix_ns);
+    if (lacks_older_times && vouches_for_earlier(header)) lacks_older_times = 0;
   } else if (opens) {
     const auto opening = load<Opening>(record.body.data());
     const EpochStart start{header.epoch, position, opening.tag};
@@ -65,8 +67,9 @@ Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size) {
   Buffer migrated(stored.begin(), stored.end());
   const auto at = static_cast<std::ptrdiff_t>(std::min(offset + size, stored.size()));
   migrated.insert(migrated.begin() + at, sizeof(Point) - size, std::byte{});
-  if (size == point_bytes(5) && offset + sizeof(Point) <= migrated.size()) {
+  if (size < sizeof(Point) && offset + sizeof(Point) <= migrated.size()) {
     auto point = load<Point>(&migrated[offset]);
+    point.lacks_older_times = point.sequence > Sequence{};
     point.latest_unix_ns = point.numbered_unix_ns;
     if (point.site.kept > Sequence{})
       point.calendar.pass(point.sequence, point.site.skipped, WallTime(Duration(point.numbered_unix_ns)));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -59,7 +60,13 @@ struct Point {
   std::int64_t numbered_unix_ns = 0;  // The time of the last record that uses a number.
   std::int64_t latest_unix_ns = 0;    // The latest of any write, since clocks can go back.
   Calendar calendar;
+  // 1 if `latest_unix_ns` leaves out writes from before version 6, whose snapshots kept no such time.
+  std::uint64_t lacks_older_times = 0;
 
+  // No write so far is stamped later than this. `older_ns` is such a bound for those that are left out.
+  std::int64_t latest_possible_ns(std::int64_t older_ns = INT64_MAX) const {
+    return lacks_older_times ? std::max(latest_unix_ns, older_ns) : latest_unix_ns;
+  }
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);
 };

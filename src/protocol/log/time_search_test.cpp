@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "base/test_open_bug.hpp"
+#include "log/point.hpp"
 #include "log/stamper.hpp"
 
 namespace tidecast::log {
@@ -66,12 +66,7 @@ class TimeSearch : public ::testing::Test {
       latest = std::max(latest, stamp);
       return stamp;
     });
-    seal_from(0);
-  }
-
-  void seal_from(std::size_t first) {
-    for (RecordHeader& record : std::span(log).subspan(first))
-      seal(std::as_writable_bytes(std::span(&record, 1)));
+    for (RecordHeader& record : log) seal(std::as_writable_bytes(std::span(&record, 1)));
   }
 
   std::vector<RecordHeader> log;
@@ -125,10 +120,27 @@ TEST_F(TimeSearch, APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone) {
   fill([stamper = Stamper()](std::int64_t unix_us) mutable { return stamper.stamp(unix_us); });
   ASSERT_EQ(find_without(0, 0, 2200), Sequence{200});
   EXPECT_EQ(find_without(0, 600, 2200), std::nullopt);
-  // An upgrade within the step, from a checkpoint that knows only its last write's time.
-  seal_from(600);
-  const std::optional<Sequence> found = find_without(0, 600, 2200);
-  expect_open_bug("K837", [&] { EXPECT_EQ(found, std::nullopt); });
+}
+
+TEST_F(TimeSearch, AnUpgradeWithinAStepHidesNoWrite) {
+  constexpr std::size_t kOlder = 600;
+  for (const std::int64_t older_ns : {INT64_MAX, std::int64_t{2'500'000}}) {
+    log.clear();
+    fill([stamper = Stamper()](std::int64_t unix_us) mutable { return stamper.stamp(unix_us); });
+    for (RecordHeader& header : log) header.previous_epoch = header.epoch;
+    const Point stored{.sequence = {kOlder}, .epoch = {1}, .numbered_unix_ns = log[kOlder - 1].unix_ns};
+    auto end = load<Point>(migrate_point(bytes_of(stored).first(point_bytes(5)), 0, point_bytes(5)).data());
+    for (RecordHeader& header : std::span(log).subspan(kOlder)) {
+      header.unix_ns = stamp_after(end.latest_possible_ns(older_ns), header.unix_ns);
+      seal(std::as_writable_bytes(std::span(&header, 1)));
+      end.advance({header, {}});
+    }
+    const bool is_told = older_ns != INT64_MAX;
+    EXPECT_EQ(find_without(0, 0, 2200), Sequence{200});
+    EXPECT_EQ(find_without(0, kOlder, 2200), std::nullopt);
+    EXPECT_EQ(find_without(0, kOlder, 2800), is_told ? std::optional(Sequence{2300}) : std::nullopt);
+    EXPECT_EQ(end.latest_possible_ns(), is_told ? log.back().unix_ns : INT64_MAX);
+  }
 }
 
 TEST_F(TimeSearch, FindsItOnceTheStretchesHaveRunOut) {

@@ -1,2 +1,3 @@
+find_package(absl REQUIRED)
 find_package(tomlplusplus REQUIRED)
-tidecast_layer(config USES base groups link replication LIBS tomlplusplus::tomlplusplus)
+tidecast_layer(config USES base groups link replication LIBS absl::time tomlplusplus::tomlplusplus)
