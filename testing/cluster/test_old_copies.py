@@ -95,9 +95,17 @@ def test_they_elect_nobody_until_the_operator_gives_the_write_up(lab, tmp_path):
     assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
     eventually(lambda: any("will not lead" in lab.log(voter) for voter in VOTERS))
     assert not any(lab.info(voter)["primary"] for voter in VOTERS)
-    for verb in ("stop", "start", "wait"):
+    lab.run("stop", "all")
+    os.remove(lab.node(5)["table"])
+    for verb in ("start", "wait"):
         lab.run(verb, "all")
     assert lab.read(5, "balance")[1] == b"1000"
+
+
+def test_a_replica_that_was_stopped_cleanly_still_keeps_the_write(lab, tmp_path):
+    lab.run("stop", 5)
+    lab.run("start", "all")
+    assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
 
 
 @pytest.mark.parametrize("handovers", [0, 3], ids=["earlier-epoch", "later-epoch"])
@@ -119,7 +127,7 @@ def test_a_replica_that_missed_the_election_of_a_replaced_voter_is_named(replace
 
 
 def test_they_lose_nothing_when_no_running_node_knows_better(lab):
-    lab.run("stop", 5)
+    lab.run("kill", 5)
     for verb in ("start", "wait"):
         lab.run(verb, "all")
     balance = lab.read(5, "balance")[1]
@@ -140,7 +148,8 @@ def test_a_late_last_call_of_sound_folders_names_nobody(start_lab):
         eventually(lambda: "voters lack" not in " ".join(status(lab)["warnings"]), 15)
 
 
-def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_lab, tmp_path):
+@pytest.mark.parametrize("is_away", [False, True], ids=["objects-first", "cut-off-throughout"])
+def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_lab, tmp_path, is_away):
     lab = start_lab(5, settings={**BRISK, **SMALL_LOG, **SMALL_BUFFER})
     deposit(lab, [1000])
     lab.run("kill", "voters")
@@ -155,8 +164,11 @@ def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_l
     lab.run("partition", 5)
     lab.run("start", "voters")
     lab.run("wait", "voters")
-    lab.run("heal")
-    eventually(lambda: is_the_replica_named(lab), 15)
+    if is_away:
+        lab.client().call("PUT", "pad", bytes(100_000))  # So the oldest epoch recalled is beyond its log.
+    else:
+        lab.run("heal")
+        eventually(lambda: is_the_replica_named(lab), 15)
     for _ in range(50):
         eventually(lambda: lab.client().call("HANDOVER") >= 0)
     eventually(lambda: lab.client().pipeline([("PUT", "pad", os.urandom(100_000)) for _ in range(180)]))
@@ -165,6 +177,7 @@ def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_l
     for verb in ("stop", "start", "wait"):
         lab.run(verb, standby)
     eventually(lambda: lab.primary() == standby or lab.client().call("HANDOVER", standby) < 0)
+    lab.run("heal")
     time.sleep(2)
     assert "loading a snapshot" not in lab.log(5)
     eventually(lambda: is_the_replica_named(lab), 15)

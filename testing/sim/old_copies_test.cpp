@@ -39,6 +39,20 @@ TEST_F(OldCopies, ElectNobodyBesideAReplicaUntilTheRealFoldersAreBack) {
   EXPECT_FALSE(process(kReplica).peer().voters_lack_acknowledged());
 }
 
+TEST_F(OldCopies, ElectNobodyBesideAReplicaThatHasRestartedCleanly) {
+  cluster().stop(machine(kReplica), kForEver);
+  run_until([&] { return !machine(kReplica).process; });
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  cluster().start(machine(kReplica));
+  run(10);
+  for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  run(100);
+  EXPECT_EQ(cluster().oracle.newest_epoch(), last);
+  swap_folders();
+  trial->settle();
+  EXPECT_FALSE(process(kReplica).peer().voters_lack_acknowledged());
+}
+
 TEST_F(OldCopies, StayRefusedOnceThatReplicaIsLost) {
   kill(kReplica);
   run(100);

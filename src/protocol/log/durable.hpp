@@ -35,12 +35,19 @@ struct Hashed {
   std::uint64_t hash = 0;
 };
 
+// What a plain replica can say against old copies of the voters' folders.
+struct Witness {
+  Position acknowledged;  // It was told that its log is, up to here.
+  bool finds_loss = false;
+};
+
 // Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
 struct Kept {
   ClusterId cluster;
   Point applied;
   Point end;      // Of its log.
   Hashed proven;  // The last that was known to be right.
+  Witness witness;
 };
 
 // What a start found. The table holds the state at `applied`, and the ring holds the whole records
@@ -51,11 +58,12 @@ struct Recovered {
   Position end;
   // Kept::proven, if the table comes from the last run and not from the disk.
   std::optional<Hashed> kept_proof;
+  Witness witness;
 
   // For a plain replica.
   static Recovered without_disk(const std::optional<Kept>& kept) {
     if (!kept) return {};
-    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, kept->proven};
+    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, kept->proven, kept->witness};
   }
 };
 

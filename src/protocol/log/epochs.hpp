@@ -13,7 +13,7 @@ namespace tidecast::log {
 
 // Some of a log's epochs in a row, oldest first.
 struct Excerpt {
-  static constexpr std::size_t kMost = 47;  // Fits in a welcome.
+  static constexpr std::size_t kMost = 46;  // Fits in a welcome.
 
   std::span<const EpochStart> starts;
   bool is_oldest = false;  // The log's node knows of none before them.
@@ -47,6 +47,13 @@ struct Shared {
   bool is_exact = false;
   bool operator==(const Shared&) const = default;
 };
+
+// Whether two logs are sure to part before `position`, by their last cold starts. If those differ, the later
+// is in only one of them. So this needs no epoch in common.
+inline bool part_before(const EpochStart& one, const EpochStart& other, Position position) {
+  return one != EpochStart{} && other != EpochStart{} && one != other &&
+         std::max(one.position, other.position) < position;
+}
 
 // What the excerpts so far have shown of the log of one epoch's primary.
 class Outline {

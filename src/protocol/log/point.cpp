@@ -1,6 +1,7 @@
 #include "log/point.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "log/time_search.hpp"
@@ -47,7 +48,7 @@ void Point::advance(const Record& record) {
       reigns[primary_of(ended.tag)] = {ended, start};
     }
     history.push(start);
-    roster = opening.roster;
+    if (std::exchange(roster, opening.roster) != opening.roster) cold_start = start;
     if (header.count > 0) site = is_restore(record) ? Site{} : site.after_skip(header.count - 1);
   } else if (header.kind == RecordKind::site) {
     site = load<Site>(record.body.data());

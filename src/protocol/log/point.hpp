@@ -62,6 +62,9 @@ struct Point {
   Calendar calendar;
   // 1 if `latest_unix_ns` leaves out writes from before version 6, whose snapshots kept no such time.
   std::uint64_t lacks_older_times = 0;
+  // The last epoch whose opening seated other incarnations, as an election by all five does. Zeros if there
+  // has been none since a snapshot from before version 6.
+  EpochStart cold_start;
 
   // No write so far is stamped later than this. `older_ns` is such a bound for those that are left out.
   std::int64_t latest_possible_ns(std::int64_t older_ns = INT64_MAX) const {

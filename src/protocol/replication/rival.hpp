@@ -32,7 +32,9 @@ class Rival {
     if (lacked_at_ || Instant(Duration(welcome.nonce.asked_ns)) <= met_) return;
     outline_.add(excerpt);
     const auto shared = outline_.compare(own.epochs().entries(), own.end().position);
-    if (shared && shared->most < std::min(acknowledged_, own.known_acknowledged()))
+    const Position acknowledged = std::min(acknowledged_, own.known_acknowledged());
+    if ((shared && shared->most < acknowledged) ||
+        log::part_before(welcome.cold_start, own.end().cold_start, acknowledged))
       lacked_at_ = welcome.stamp;
   }
   bool leads_without_acknowledged(const Marks& marks) const {
