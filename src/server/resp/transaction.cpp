@@ -1,5 +1,8 @@
 #include "resp/transaction.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "log/checksum.hpp"
 #include "resp/parser.hpp"
 
 namespace tidecast::resp {
@@ -19,7 +22,9 @@ struct Bounds {
 void Transaction::queue_write(Words clauses, WriteBuilder& builder, const Scope& scope) {
   if (has_reads()) reject_mixture();
   builder.encode(clauses, tally_, scope);
+  const std::size_t start = size();
   keep(clauses);
+  sum_from(start);
   parts_.push_back(1);
 }
 
@@ -34,10 +39,12 @@ void Transaction::queue_read(SequenceNumber after, Reader::Ranges ranges) {
   if (keys_ + ranges.size() > kMaxReadKeys) {
     fail("ERR too many keys: the limit is {} in a MULTI; pipeline without a transaction", kMaxReadKeys);
   }
+  const std::size_t start = size();
   for (const Range& range : ranges) {
     keep({&range.key, 1});
     words_.append(to_text(bytes_of(Bounds{range.offset, range.size})));
   }
+  sum_from(start);
   keys_ += ranges.size();
   parts_.push_back(ranges.size());
   if (after != 0) afters_.push_back(after);
@@ -64,9 +71,20 @@ void Transaction::keep(Words words) {
   }
 }
 
+void Transaction::sum_from(std::size_t start) {
+  checksum_ = log::checksum(to_bytes(words_.view()).subspan(start), checksum_);
+}
+
+Bytes Transaction::intact_words() const {
+  const Bytes words = to_bytes(words_.view());
+  if (log::checksum(words) == checksum_) return words;
+  spdlog::error("a client's MULTI was damaged while it waited for EXEC: check this machine's memory");
+  fail("EXECABORT Transaction discarded because it was damaged in this node's memory.");
+}
+
 void Transaction::list_words(std::vector<std::string_view>& words) const {
   words.clear();
-  Bytes rest = to_bytes(words_.view());
+  Bytes rest = intact_words();
   while (const auto size = take<std::uint32_t>(rest)) {
     words.push_back(to_text(rest.first(*size)));
     rest = rest.subspan(*size);
@@ -75,7 +93,7 @@ void Transaction::list_words(std::vector<std::string_view>& words) const {
 
 void Transaction::list_ranges(std::vector<Range>& ranges) const {
   ranges.clear();
-  Bytes rest = to_bytes(words_.view());
+  Bytes rest = intact_words();
   while (const auto size = take<std::uint32_t>(rest)) {
     const auto bounds = load<Bounds>(&rest[*size]);
     ranges.push_back({to_text(rest.first(*size)), bounds.offset, bounds.size});

@@ -21,7 +21,8 @@ class Transaction {
   static std::size_t size_of(Words words);
   static std::size_t size_of(Reader::Ranges ranges);
 
-  // Replaces `words` with the queued clauses. They last until the transaction next changes.
+  // Replaces `words` with the queued clauses. They last until the transaction next changes. Throws an Error
+  // for the client if they were damaged in memory.
   void list_words(std::vector<std::string_view>& words) const;
   // The same for the queued reads.
   void list_ranges(std::vector<Range>& ranges) const;
@@ -40,8 +41,11 @@ class Transaction {
 
  private:
   void keep(Words words);
+  void sum_from(std::size_t start);
+  Bytes intact_words() const;
 
   ByteQueue words_;  // Each is a 32-bit length, then its bytes. A range's key has its bounds after it.
+  std::uint32_t checksum_ = 0;  // Of those, since a client may take any time to send EXEC.
   WriteBuilder::Tally tally_;
   std::vector<std::uint16_t> parts_;
   std::size_t keys_ = 0;
