@@ -75,7 +75,7 @@ def test_a_torn_tail_is_repaired(lab):
     lab.run("kill", 2)
     folder = lab.node(2)["data"]
     segment, offset = batches(folder)[-1]
-    (Path(folder) / "last-batch").unlink()  # It names no batch that was being written.
+    (Path(folder) / "last-batch").write_bytes(b"")  # It names no batch that was being written.
     ruin_batch(segment, offset + BATCH_HEADER)
     assert "torn" in tidecast("inspect", folder).stdout
     lab.run("start", 2)
@@ -92,7 +92,7 @@ def damage_the_last_batch(lab, verb, is_power_cut=False, harm=ruin_batch):
     folder = Path(lab.node(2)["data"])
     segment, offset = batches(folder)[-1]
     if is_power_cut:
-        (folder / "last-batch").unlink()  # It is never synced.
+        (folder / "last-batch").write_bytes(b"")  # Only its name is sure to be synced.
     elif verb == "kill":  # That may have cut short the sync of a later mark.
         offset, = struct.unpack_from("<Q", (folder / "last-batch").read_bytes(), 8)
         assert (segment, offset) in batches(folder)[-2:]
@@ -111,6 +111,13 @@ def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab, tmp_path):
                   ["restore", tmp_path / "backup", "--data", tmp_path / "new", "--log"]):
         assert f"{segment.name} is damaged" in tidecast(*words, segment.parent, check=False).stderr
     assert_refuses_to_start_until_emptied(lab, 2, segment, last)
+
+
+def test_so_it_is_if_the_note_of_that_batch_was_removed(lab):
+    segment, last = damage_the_last_batch(lab, "kill")
+    note = segment.with_name("last-batch")
+    note.unlink()
+    assert_refuses_to_start_until_emptied(lab, 2, note, last)
 
 
 def test_one_bad_block_in_the_last_batch_costs_nothing_after_a_power_cut(lab):

@@ -72,6 +72,14 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
     throw wal::Damage(folder.checkpoint(), "it is missing, or older than a snapshot that this voter loaded");
   expect_newest_segment(folder);
   wal::expect_last_batch(folder.directory(), log);
+  if (!salvages) expect_note_of_torn_tail(folder);
+}
+
+// A voter makes that file before it saves its number.
+void Contents::expect_note_of_torn_tail(const Folder& folder) const {
+  const wal::Entry note = folder.directory() / wal::kLastBatchFile;
+  if (log.torn && promise.voter && !folder.holds(note))
+    throw wal::Damage(note, "it is missing, and the log ends in a batch that is not valid and may have been synced");
 }
 
 wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known_end, bool salvages) {
@@ -132,6 +140,7 @@ log::Point Contents::find_end() {
 
 PromiseFile settle(const Folder& folder, const Contents& contents) {
   const wal::Directory& directory = folder.directory();
+  wal::create_last_batch(directory);
   // First, so that no removal can outlive the rename that allowed it.
   directory.sync();
   wal::settle_end(directory, contents.log);

@@ -40,6 +40,8 @@ struct Contents {
 
   bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
   void tell_of_old_damage() const;
+  // Throws wal::Damage if the log's tail is torn and `last-batch` was removed. A salvage passes that.
+  void expect_note_of_torn_tail(const Folder& folder) const;
 
   log::Promise promise;
   Manifest manifest;

@@ -3,6 +3,7 @@
 #include "base/start_thread.hpp"
 #include "disk/durability.hpp"
 #include "disk/touched_file.hpp"
+#include "wal/last_batch.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -149,6 +150,7 @@ std::shared_ptr<Parts> Custodian::make_blank() {
   const log::Promise promise = promise_;
   lock.unlock();
   PromiseFile draft = PromiseFile::draft(folder_, promise, manifest, promise_saves_);
+  wal::create_last_batch(folder_.directory());
   auto contents = std::make_shared<Contents>(folder_, manifest.remade_from);
   auto parts = std::make_shared<Parts>(around_, folder_, std::move(draft), std::move(contents));
   lock.lock();

@@ -95,6 +95,7 @@ void inspect_folder(const fs::path& path, const Report& report) {
   if (last_unix_ns) report_last_record(*last_unix_ns, report);
   report_tail(contents.log.torn, report);
   report_bad_blocks(contents.catalog.with_bad_blocks(), report);
+  contents.expect_note_of_torn_tail(folder);
   if (contents.old_damage) throw wal::Damage(*contents.old_damage);
 }
 

@@ -53,6 +53,10 @@ void LastBatch::save(const BatchHeader& synced, const std::function<void()>& on_
   on_synced();
 }
 
+void create_last_batch(const Directory& folder) {
+  const Fd file = folder.open(kLastBatchFile, O_RDONLY | O_CREAT | O_NONBLOCK);
+}
+
 std::optional<BatchHeader> read_last_batch(const Directory& folder) {
   BatchHeader synced;
   const Fd file = folder.open(kLastBatchFile, O_RDONLY | O_NONBLOCK);

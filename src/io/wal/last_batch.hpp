@@ -36,6 +36,8 @@ class LastBatch {
   bool is_name_synced_ = false;
 };
 
+// Gives the file its name, if it has none. Once the folder is synced, no power cut takes that away.
+void create_last_batch(const Directory& folder);
 std::optional<BatchHeader> read_last_batch(const Directory& folder);
 
 // For a log that nobody writes. Throws Damage if it ends before a batch of its newest segment that was
