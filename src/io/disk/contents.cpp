@@ -79,7 +79,8 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
 void Contents::expect_note_of_torn_tail(const Folder& folder) const {
   const wal::Entry note = folder.directory() / wal::kLastBatchFile;
   if (log.torn && promise.voter && !folder.holds(note))
-    throw wal::Damage(note, "it is missing, and the log ends in a batch that is not valid and may have been synced");
+    throw wal::Damage(
+        note, "it is missing, and the log ends in a batch that is not valid and may have been synced");
 }
 
 wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known_end, bool salvages) {
