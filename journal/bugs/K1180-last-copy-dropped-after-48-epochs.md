@@ -18,7 +18,7 @@ A restarted voter knows only its last 48 epochs. A comparison with it then gives
 
 Once a node has found that the voters lack its acknowledged records, only an exact comparison lets it follow. The other user of the bound, `Rival`, takes it only as proof of a loss, which is sound.
 
-A node that is away for all 48 epochs never finds the loss. That is part of K990.
+A node that is away for all 48 epochs finds the loss by another rule, which K990 gives.
 
 ## Test
 
@@ -27,7 +27,7 @@ The model is unchanged. It has no plain replicas, and no state in which an ackno
 
 ## Cost
 
-If the right folders come back, and such a node then misses 48 more epochs, it may refuse reads until it is restarted.
+If the right folders come back, and such a node then misses 48 more epochs, it may refuse reads until it is restarted without its kept table.
 
 ## Tries and wrong guesses
 

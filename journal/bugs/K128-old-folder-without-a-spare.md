@@ -33,3 +33,10 @@ None.
 The first fix counted a gap only before all three spares, and so missed the loss of the newest segment with any spare.
 
 Counting such a folder as empty in its first election was considered. Three sound folders whose starts were killed could then elect nobody, and nor could those that an old `restore` made.
+
+## What is left
+
+No fix is left to try. Let a folder of 0.5.1 have segments up to N - 1, and spares N to N + 2. In one run the node is killed, and its next start is killed after it has removed spare N. In the other it makes spare N + 3, confirms writes in N, and then loses both files.
+Those writes touched only N, so the two folders hold the same bytes, and that release will never add a record to them. Any reader must treat both alike. The first is whole, and must open.
+
+The other voters can tell, and already do. A restarted voter does not trust its disk, so this one counts as an old copy, and loses nothing unless three disks are bad.

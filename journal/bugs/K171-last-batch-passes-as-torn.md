@@ -38,7 +38,7 @@ Each batch now ends with a [parity block](../log-parity.md), in the same sync. S
 `RebuildTest.NoLastBatchIsLeftOutInSilence` was seen to fail without the tools' part.
 `CrashTest` tears the new file with all others. `test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut` is expected to fail.
 
-Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also remove `last-batch`, which a real torn write would not have reached.
+Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also empty `last-batch`, which a real torn write would not have reached.
 
 `ParityTest` spoils each block of a log in turn, and `test_one_bad_block_in_the_last_batch_costs_nothing_after_a_power_cut` does so to a real voter. The older tests of damage now spoil two blocks of a batch, where they spoilt one.
 
@@ -56,3 +56,8 @@ At 2,000 writes a second on a busy host, the median acknowledgement took 29 to 5
 It also halves what a slow disk can log, and as built it brought back [K198](K198-two-syncs-count-as-one.md), whose test failed. So it was undone.
 
 Writing the end into the promise's spare label, with no sync, would need no new file, but would put the vote at risk thousands of times a second.
+
+## What is left
+
+No fix is left to try, whatever the format. Let W be the last thing that a voter writes before it confirms a batch. A power cut during W may leave any of its blocks as they were, and the voter must start from that.
+A power cut just after the confirmation, and damage that puts those same blocks back, leaves the same folder. An extra record is either part of W, or may be lost in the cut. More parity or more syncs only raise the number of blocks that the damage must hit.

@@ -34,3 +34,9 @@ Each frame carries 16 bytes less, so a welcome names 47 epochs in place of 48. V
 
 Signatures were measured with `openssl speed` on a busy test machine. Ed25519 took 50 µs to sign and 144 µs to verify, and ECDSA P-256 took 28 and 75 µs. A frame may follow the last after 10 µs, and a replica has 50 µs in all.
 A tag for each of 64 receivers would take 1 KiB of every frame.
+
+## What is left
+
+The figures were checked again, and settle the two ways that were weighed, but they are not a proof. A signature for each frame takes over twice the 50 µs that a replica has, and one signature for many frames makes the first of them wait as long.
+A tag for each receiver was only sized, and never built or timed: 8 bytes for each of 64 replicas is a third of a small frame, and the primary would make 64 tags for each frame, in the 10 µs that it has.
+That is the one fix left to try. It needs a key for each replica, and could not serve the thousands of replicas that a cluster may have.

@@ -20,16 +20,20 @@ A primary seals each record with 24 bits of a CRC32C, in three bytes of the kind
 A follower checks a record as it arrives, and asks again for a bad one. It checks it again as it hands it to the appliers. The log's thread checks its own copy, after the batch's checksum is made. Feeds, the other site, the archiver and a snapshot's loader check too.
 A node that finds its own log damaged exits, since its disk and its peers have the right bytes. A primary also looks when its commits are stuck.
 
-A batch of requests gets a checksum when its connection closes it, which its draft continues. The sequencer checks both after it has decided the batch, and treats a difference like a damaged table.
+A request is summed as it joins its batch, and the draft continues that checksum. The sequencer checks both after it has decided the batch, and treats a difference like a damaged table.
 
-It stays open for a connection's buffers, a `MULTI` that is being gathered, replies, and the few microseconds between a check and the next checksum. Only a checksum from the client could close those, and RESP has none.
+A `MULTI` is summed as it is gathered, and `EXEC` refuses one that has changed.
+
+It stays open for a connection's buffers, replies, and the moments between a check and the next checksum.
 A record that changes after an applier has taken it is left to the state hash.
 
 ## Test
 
 `Sequencer.ABatchThatWasDamagedWhileItWaitedIsNotDecided`, `DiskTest.ARecordThatWasDamagedInTheRingIsNotLogged` and `DamagedRing`.
 
-`Sequencer.ARequestThatWasDamagedBeforeItsBatchWasClosedIsNotApplied` shows what is still open, and is expected to fail.
+`Sequencer.NorIsOneThatWasDamagedWhileItWasFilled` and `Transaction` show the later parts.
+
+`Sequencer.ARequestThatWasDamagedBeforeItsFirstChecksumIsNotApplied` shows what is still open, and is expected to fail.
 
 ## Cost
 
@@ -47,3 +51,8 @@ It was not timed on a cluster.
 ## Tries and wrong guesses
 
 A checksum after each record would have had 32 bits. But openings are told apart by their sizes, and older records would have needed a flag.
+
+## What is left
+
+No fix is left that ends it, for any interface. A request exists in memory before its first checksum is made. A flip there can turn it into another valid request, and every byte in the system is then the same as if the caller had asked for that one. A reply is likewise used after its last check.
+Software can only move those two moments. A checksum that the libraries made would move them to the caller's host, and would not help stock clients. That was not built. ECC memory closes them.

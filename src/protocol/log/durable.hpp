@@ -38,7 +38,7 @@ struct Hashed {
 // What a plain replica can say against old copies of the voters' folders.
 struct Witness {
   Position acknowledged;  // It was told that its log is, up to here.
-  bool finds_loss = false;
+  std::uint64_t finds_loss = 0;
 };
 
 // Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
