@@ -116,7 +116,8 @@ def test_data_of_0_7_0_is_searched_by_time_only_once_its_latest_time_is_known(la
 def test_a_backup_with_writes_of_0_7_0_serves_a_time_only_beside_a_log_from_write_1(lab, tmp_path):
     def by_time(backup, log):
         """The last write but one of that log, and the words of two commands that name its time."""
-        write = [line for line in changes("--log", log, "--backup", backup, "--uncommitted") if "changes" in line][-2]
+        lines = changes("--log", log, "--backup", backup, "--uncommitted")
+        write = [line for line in lines if "changes" in line][-2]
         return (write["seq"], ("restore", backup, "--log", log, "--data", tmp_path / f"at-{write['seq']}",
                                "--until-time", write["time"]),
                 ("--backup", backup, "--log", log, "--from-time", write["time"], "--until", write["seq"]))
