@@ -31,6 +31,7 @@ In a sleeping lab on three shared cores, with a heartbeat of 2 ms and no writes,
 That would be 300 µs with the default timers, which were not measured. Nor were local reads, or a cluster under load.
 
 A reply could not show a write within 50 µs then, and 64 replicas would send 640,000 pings a second or more. So it is off by default.
-On the primary alone it needs no ping and breaks neither goal. It is not the default there yet, since its cost to writers that read first has not been measured.
+On the primary it needs no ping. In a sleeping lab on four busy cores, with a heartbeat of 2 ms and no writes, 300 reads through the primary's port took 31 µs as a median, and 3,033 µs with the setting. None was refused.
+That is a heartbeat and a half, or 150 µs with the default timers, which a writer that reads first would pay for each write. [K3](bugs/K3-another-or-a-held-clock.md#what-is-left) says where it could be the default.
 
 The simulator turns it on in an eighth of its runs, and checks each follower's confirmations against the true time, with no excuse for a clock's fault. The case of `test_clocks.py` that is expected to fail passes with it.

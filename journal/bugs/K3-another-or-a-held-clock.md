@@ -43,3 +43,16 @@ Two other designs for suspends were weighed, and not built.
 
 - `CLOCK_BOOTTIME` as the one clock costs nothing, but time daemons slew it, by far more than the 500 ppm that the proof allows.
 - Publishing only the deadline on `CLOCK_BOOTTIME`, a tenth short for that slewing, would give up 100 µs of every 1 ms bound. It also needs a second rule that drops the clock bounds.
+
+## What is left
+
+For a read that waits for nothing, no fix exists, as shown above. So the question is where waiting can be the default.
+
+| Reads | Would waiting break a goal? |
+|---|---|
+| On a replica, local or over TCP | Yes. A reply takes three heartbeats, against the goal of 50 µs. And 64 busy replicas would ping at every heartbeat, which is 20 times the rate that [was chosen](../pings.md), where a rate 8 times as high already refused 11% of reads beside a slow primary. |
+| Local, on the primary | Yes. Any standby may become the primary, and its reader's thread would then make about 7,000 single reads a second, where its share of the load is 312,000. |
+| Over TCP, on the primary | No. They need no ping, and take a heartbeat and a half. |
+
+So one fix is left to try, which narrows the bug and does not end it: confirm reads on the primary's port by default. It has not been built.
+The setting cannot do it, since it covers local readers too, and outlasts the role. A deposed primary would have to go on confirming until it has a follower's proof.
