@@ -22,7 +22,7 @@ Without such a node, no fix is possible. Every byte that the voters and the runn
 
 A plain replica now keeps that knowledge with its kept table, and so through a clean restart. To give the writes up, an operator removes that table.
 
-A node that is away for more epochs than the primary recalls cannot compare logs with it. But only an election by all five can lose an acknowledged record. So each point records its log's last **cold start**, and a welcome names the primary's.
+A node that is away for more epochs than the primary recalls cannot compare logs with it. But only an election by all five can lose an acknowledged record. So each point records its log's last **cold start**, and a plain replica's welcome names the primary's.
 If two logs' last cold starts differ, the later is in only one of them, so they part by there. A node whose acknowledged records go further keeps its table.
 
 ## Test
@@ -31,11 +31,13 @@ If two logs' last cold starts differ, the later is in only one of them, so they 
 
 ## Cost
 
-An election by all five takes 100 ms longer. A point and a welcome have 24 more bytes, so a welcome names 46 epochs in place of 47.
+An election by all five takes 100 ms longer. A point has 24 more bytes.
 
 ## Tries and wrong guesses
 
 The table's list of discarded numbers looked like a full record of cold starts. But two histories that start cold from one copy discard the same numbers, so it cannot tell them apart.
+
+A new field in the welcome cost it one of its 47 epochs, and failed a test of `UnopenedEpochs`, in which only small frames arrive. So the cold start takes the room of the reign, which a plain replica never has.
 
 ## What is left
 

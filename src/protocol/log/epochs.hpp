@@ -13,7 +13,7 @@ namespace tidecast::log {
 
 // Some of a log's epochs in a row, oldest first.
 struct Excerpt {
-  static constexpr std::size_t kMost = 46;  // Fits in a welcome.
+  static constexpr std::size_t kMost = 47;  // Fits in a welcome.
 
   std::span<const EpochStart> starts;
   bool is_oldest = false;  // The log's node knows of none before them.

@@ -34,7 +34,7 @@ class Rival {
     const auto shared = outline_.compare(own.epochs().entries(), own.end().position);
     const Position acknowledged = std::min(acknowledged_, own.known_acknowledged());
     if ((shared && shared->most < acknowledged) ||
-        log::part_before(welcome.cold_start, own.end().cold_start, acknowledged))
+        log::part_before(welcome.cold_start(), own.end().cold_start, acknowledged))
       lacked_at_ = welcome.stamp;
   }
   bool leads_without_acknowledged(const Marks& marks) const {
