@@ -46,7 +46,7 @@ Each byte of the log is summed twice on a primary, and three times on a standby.
 | Deciding, likewise | 6,051 | 3,005 |
 | Now | 6,622 | 3,188 |
 
-It was not timed on a cluster.
+Summing each request by itself came later, and stayed within the budgets: parsing and drafting then took 6,002 and 3,991. None of it was timed on a cluster.
 
 ## Tries and wrong guesses
 
