@@ -16,7 +16,7 @@ The writer looked at the file's size and then set it. A cut between the two was 
 
 ## Fix
 
-`wal::CutCheck` finds the last written byte that is not zero before the call, and reads it again afterwards. A cut that loses anything loses that byte, so no window is left.
+`wal::CutCheck` finds the last written byte that is not zero before the call, and reads it again afterwards. A cut that loses anything loses that byte, so those calls hide none. The rename still did, which was [K1284](K1284-checkpoint-cut-before-its-rename.md).
 
 Three other places set a size and need no check. A spare segment holds nothing when it is reserved. A save of the promise that restores the file's size has just written the newest copy, which is enough for a start. Held room has no name and no contents.
 

@@ -19,7 +19,7 @@ void save_label(const Folder& folder, const ArchiveLabel& label) {
   wal::File file(folder.unfinished("spare-label"), wal::File::Mode::create);
   wal::write_label(file, 0, kArchiveMagic, bytes_of(label));
   file.sync();
-  file.rename(kLabelName);
+  file.rename(kLabelName, wal::kBlock);
 }
 
 std::optional<wal::Identity> identify(const fs::path& file) { return wal::identify(AT_FDCWD, file); }

@@ -81,7 +81,7 @@ std::filesystem::path CheckpointWriter::seal(CheckpointLabel label) {
 void CheckpointWriter::publish(const wal::Entry& entry, const CheckpointLabel& label) {
   seal(label);
   published_ = true;  // Before the rename, which can fail after taking effect.
-  file_.rename(entry.name());
+  file_.rename(entry.name(), file_bytes_);
 }
 
 CheckpointLabel read_checkpoint_label(const wal::File& file) {

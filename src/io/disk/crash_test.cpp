@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include "disk/checkpoint_file.hpp"
+#include "disk/promise_file.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "wal/writer.hpp"
 
@@ -20,6 +21,8 @@ std::atomic<bool> checkpoints_starve{false};
 std::atomic<std::uint64_t> claimed_free_bytes{0};
 // The next call of this thread that can set a file's size finds the file cut to this size.
 thread_local std::optional<off_t> next_cut;
+// Runs before each look of this thread at a file's status.
+thread_local const std::function<void()>* before_look = nullptr;
 // Each reservation of this thread finds the disk full.
 thread_local bool is_disk_full = false;
 
@@ -445,12 +448,68 @@ TEST_P(HiddenCut, IsNoticedWhenAWriteReachesASegmentsEnd) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, HiddenCut, testing::Values(0, 2 * wal::kBlock, wal::kBlock + 99'999));
 
+// Cuts the draft to nothing before each look that `publish` takes, in turn. `make` returns that call.
+void expect_every_cut_noticed(const char* stem,
+                              const std::function<std::function<void()>(const Folder&)>& make) {
+  for (int cut_at = 0; true; ++cut_at) {
+    const Scratch scratch;
+    const Folder folder(scratch / "voter", Folder::Access::create);
+    folder.guard();
+    const std::string draft = folder.unfinished(stem).string();
+    const std::function<void()> publish = make(folder);
+    int looks = 0;
+    bool is_cut = false;
+    const std::function<void()> cut = [&] {
+      if (looks++ == cut_at) is_cut = ::truncate(draft.c_str(), 0) == 0;
+    };
+    bool is_noticed = false;
+    before_look = &cut;
+    try {
+      publish();
+      folder.directory().check();
+    } catch (const wal::Missing&) {
+      is_noticed = true;
+    }
+    before_look = nullptr;
+    EXPECT_EQ(is_noticed, is_cut) << "at look " << cut_at;
+    if (looks <= cut_at) return;
+  }
+}
+
+TEST(CutDraft, OfACheckpointIsNoticed) {
+  expect_every_cut_noticed("checkpoint", [](const Folder& folder) {
+    const auto checkpoint = std::make_shared<CheckpointWriter>(folder.unfinished("checkpoint"));
+    checkpoint->append(Buffer(100'000, std::byte{1}));
+    checkpoint->finish();
+    return [checkpoint, &folder] { checkpoint->publish(folder.checkpoint(), {}); };
+  });
+}
+
+TEST(CutDraft, OfASpareIsNoticed) {
+  expect_every_cut_noticed("spare", [](const Folder& folder) {
+    return [&folder] { wal::create_spare(folder.directory(), 1, 1 << 20, 1 << 20); };
+  });
+}
+
+TEST(CutDraft, OfAPromiseIsNoticed) {
+  expect_every_cut_noticed("promise", [](const Folder& folder) {
+    const auto promise = std::make_shared<PromiseFile>(PromiseFile::draft(folder, {}, {}));
+    return [promise, &folder] { promise->publish(folder); };
+  });
+}
+
 }  // namespace
 
 extern "C" {
 int ftruncate(int fd, off_t size) noexcept {
   cut_if_due(fd);
   return static_cast<int>(::syscall(SYS_ftruncate, fd, size));
+}
+// The library's header defines a type of that name.
+int watched_statx(int folder, const char* name, int flags, unsigned mask, void* status) __asm__("statx");
+int watched_statx(int folder, const char* name, int flags, unsigned mask, void* status) {
+  if (before_look) (*before_look)();
+  return static_cast<int>(::syscall(SYS_statx, folder, name, flags, mask, status));
 }
 int fstatvfs(int fd, struct statvfs* system) noexcept {
   const int result = ::statvfs(fmt::format("/proc/self/fd/{}", fd).c_str(), system);

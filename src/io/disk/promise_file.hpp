@@ -50,12 +50,13 @@ class PromiseFile {
   // Saves that end, as at a clean stop. Damage to the last batch can then no longer pass for a torn write,
   // and both labels hold the same promise.
   void seal(const wal::LogEnd& log);
-  void publish(const Folder& folder) { file_.rename(folder.promise().name()); }
+  void publish(const Folder& folder) { file_.rename(folder.promise().name(), opened_bytes_); }
 
  private:
   void save(const log::Promise& promise, const Manifest& manifest);
 
   wal::File file_;
+  std::uint64_t opened_bytes_ = file_.size();  // Before it was read.
   std::uint64_t saves_ = 0;
   log::Promise promise_;
   Manifest manifest_;

@@ -183,12 +183,14 @@ void Directory::remove(const std::string& name) const {
   sync();
 }
 
-void Directory::rename(const Fd& file, const std::string& from, const std::string& to) const {
+void Directory::rename(const Fd& file, const std::string& from, const std::string& to,
+                       std::uint64_t size) const {
   std::unique_lock lock(state_->names_mutex);
   const std::optional<Identity> identity = identify(file.get(), "");
   state_->expect_as_left(from);
   const std::optional<Identity> named = state_->identify(from);
-  if (!named || !identity || !named->is_like(*identity)) report_missing(path() / from);
+  if (!named || !identity || !named->is_like(*identity) || identity->size != size)
+    report_missing(path() / from);
   if (const auto refuge = state_->find_refuge(to)) {
     state_->move(from, *refuge);
     state_->move(*refuge, to, RENAME_EXCHANGE);  // So that a crash leaves one of them under that name.

@@ -40,8 +40,9 @@ class Directory {
   // These are durable on return.
   void sync() const;
   void remove(const std::string& name) const;
-  // `file` is the open file that is called `from`. Replaces any called `to`.
-  void rename(const Fd& file, const std::string& from, const std::string& to) const;
+  // `file` is the open file that is called `from`. Replaces any called `to`. Throws Missing unless it has
+  // that size, by the same look from which check() then goes.
+  void rename(const Fd& file, const std::string& from, const std::string& to, std::uint64_t size) const;
   // Runs `change`, which may give that file another size.
   void resize(const std::string& name, const std::function<void()>& change) const;
 

@@ -111,8 +111,8 @@ bool File::shrink_if_removed() {
   return true;
 }
 
-void File::rename(const std::filesystem::path& to) {
-  directory().rename(fd_, entry_.name(), to.filename());
+void File::rename(const std::filesystem::path& to, std::uint64_t size) {
+  directory().rename(fd_, entry_.name(), to.filename(), size);
   entry_ = directory() / to.filename().string();
   is_at_rest_ = true;
 }

@@ -50,8 +50,9 @@ class File {
   bool shrink_if_removed();
   static constexpr std::uint64_t kShrinkBytes = 4 << 20;
   // These are for a file of a Directory.
-  // Replaces any file of that name in the same folder. Durable on return.
-  void rename(const std::filesystem::path& to);
+  // Replaces any file of that name in the same folder. Durable on return. Throws Missing unless it has that
+  // size.
+  void rename(const std::filesystem::path& to, std::uint64_t size);
   // Reserves room up to `size`, and then has that size. False, with nothing changed, if there is no room.
   bool grow(std::uint64_t size);
   // Takes its name away, and keeps it open. Durable on return.

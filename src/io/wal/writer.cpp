@@ -22,7 +22,7 @@ Spare publish(File file, SegmentLabel label, std::uint64_t written) {
   label.salt = unpredictable<std::uint64_t>();
   write_label(file, 0, kSegmentMagic, bytes_of(label));
   file.sync();
-  file.rename(segment_name(label.number));
+  file.rename(segment_name(label.number), label.size);
   return {label, std::move(file), written};
 }
 
@@ -38,7 +38,7 @@ Spare create_spare(const Directory& folder, std::uint64_t number, std::uint64_t 
 Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment& trimmed,
                     std::uint64_t grown_size) {
   File file(segment_path(folder, trimmed.number), File::Mode::update);
-  file.rename(kUnfinished);  // Or a crash could leave the new label under the old name.
+  file.rename(kUnfinished, file.size());  // Or a crash could leave the new label under the old name.
   file.evict();
   if (!trimmed.is_reserved()) reserve(file, trimmed.size);
   return publish(std::move(file), {.number = number, .size = trimmed.size, .grown_size = grown_size},
