@@ -11,7 +11,7 @@ The voter reserves that room in a file without a name. It counts the room as fre
 | Option | Result |
 |---|---|
 | Let the log take the checkpoint's room | Built twice before. It turned a passing shortage into a stop for good. |
-| A named file | Not built. It would also hold while the voter is down, but every copy of a folder would grow by a checkpoint's size. |
+| A named file, which takes turns with the checkpoint | [Built later](bugs/K1182-a-busy-writer-takes-the-held-room.md#fix), and not taken. It also holds while the voter is down, but every copy of a folder grows by a checkpoint's size. |
 | Hold room for the cluster's capacity | Not built. It would cover a table that grows, but asks for far more disk than the documented size. |
 | Refuse to start on a small disk | Not built. That turns one voter's shortage into the very outage of K264. |
 | A file without a name, of the table's size | Chosen. The marked tests of both bugs passed, and were staged again with a table that grows. |

@@ -16,7 +16,24 @@ The voter gives its [held room](../held-room.md) back to the file system just be
 
 ## Fix
 
-None has been tried. Left to try: never free that room. Keep the replaced checkpoint as the held file, and write the next one into it, as segments are recycled. That must wait for every reader of the old checkpoint, and gains nothing on a file system that copies on write.
+[Never freeing that room](../../experiments/recycled-checkpoints.patch) was built, and not taken. The held room becomes a file `room`. Each checkpoint is written into it, and the replaced one takes its place.
+The log also recycles its segments on a full disk, where it freed them, and counts those that it could trim as room.
+
+The patch's `trial_held_room.py` overwrites 15 MB 30 times on a disk of 240 MB, beside a program that takes each free block within 2 ms. Each figure is of one run.
+
+| Retained log | Build | The program took | Checkpoints that lacked room | Cold start |
+|---|---|---|---|---|
+| 100 MiB | As it is | 105 MiB | 44 | No |
+| 100 MiB | The patch | 0 | 0 | No |
+| 100 MiB, and the table shrinks by 30% for a while | As it is | 105 MiB | 40 | No |
+| The same | The patch | 29 MiB | 0 | No |
+| 2 MiB | As it is | 19 MiB | 48 | No |
+| 2 MiB | The patch | 40 MiB | 37 | No |
+
+So it keeps a running voter with a long log going, but fails the marked test and the finder's cold start. A voter with a short log has no room for what the table might grow by. It frees its segments for that, pauses its log, and then loses the checkpoint's room too.
+After a kill it had no held room, probably because a start removes the unfinished checkpoint, which is that room. It also pads every checkpoint to the held size, and adds a checkpoint's size to every copy of a folder. The other tests of small disks were not run on it.
+
+Left to try: also hold the room for growth and for the spares, and have a start reuse every file that it now removes.
 
 ## Test
 
@@ -29,3 +46,6 @@ None.
 ## Tries and wrong guesses
 
 The gap was known, and was thought too short to matter. But its losses add up.
+
+Two earlier builds of the patch cut each checkpoint back to a margin beyond its size, and the program took 115 and 120 MiB with the long log. The room is reckoned by the table, which seems to be larger than its checkpoint, so the voter freed segments after each one to make up for it.
+A file that has lost its last name can get no other, so a recycled room cannot be nameless.

@@ -34,3 +34,6 @@ A voter takes the room of its second checkpoint all the time.
 
 Two builds let the log take that room: all of it, and then half of what others had taken. Only a checkpoint gives it back, so both turned a passing shortage into a stop for good
 ([K221](K221-passing-file-stops-the-cluster.md) and K238). Taking it only for an opening would do the same whenever a start meets a passing file.
+
+[K1182's patch](K1182-a-busy-writer-takes-the-held-room.md#fix) holds the room in a named file. In one run with a disk that filled while its voter was down, the cluster started with the patch, and not without it.
+That part is worth building alone. It needs care, since a start on a full disk now finds the held room free for its small files, which reserve nothing. It does not help a table that grows on a full disk.

@@ -42,4 +42,6 @@ A beacon's head grows by 24 bytes, within its padding. A voter under systemd has
 - systemd's own timer cannot ask whether the others serve. A timer of any length would cost three seats when three voters freeze, and the cluster would then wait for all five.
 - The first design had the sentry count the steward's missing pulses. But the steward can wait on a hung disk during a reload while the node works, and then the others may serve only thanks to this voter.
   The process's CPU clock stands still only if no thread runs.
+- A sentry in a unit of its own was not built. systemd's makers treat a watchdog that fires on a frozen unit as [their bug](https://github.com/systemd/systemd/issues/38517), since it left the unit unable to thaw or start, and [systemd 257 refuses](https://github.com/systemd/systemd/issues/37569) to restart one.
+  So such a sentry would need the right to thaw the unit, and would undo what an operator has ordered.
 - The sentry first read the key file for each question. The outside check of this fix moved that file away, and the voter stayed frozen.

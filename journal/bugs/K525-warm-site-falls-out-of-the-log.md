@@ -42,4 +42,6 @@ None.
 
 A backlog was thought to make the primary's turns long. It does not in the simulator: a turn copies about eight frames, sends eight and applies about 16 KiB, and `WarmBacklog` catches up on 2 MiB with no election. The simulator has no threads or page faults, so the copier's thread, which allocates a buffer for each reply, is not ruled out.
 
+Slowing the live site's writers before the copy falls out of the log was weighed too. It would break the promise that no write waits for the other site.
+
 Appliers and a longer `timers.election` at the warm site have not been tried.

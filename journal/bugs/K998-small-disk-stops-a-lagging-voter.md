@@ -18,6 +18,9 @@ A voter that lags while the table grows may need a larger checkpoint than it kep
 
 [Holding the next checkpoint's room](../held-room.md) was built, and does not help here, since it follows the table's present size.
 
+No fix covers a disk that cannot hold the table at all. A voter that confirms a write counts as one of its three copies, so it must keep either that write or a state that includes it.
+Its disk holds no such state, and only so much log, so it must stop confirming sooner or later. That leaves disks that could hold the new checkpoint, though not beside the old folder. Nothing has been built for those.
+
 Left to try: refuse writes that grow the table beyond what a majority's disks can checkpoint. A check at the start cannot do that, since the documented size depends on what the table will come to hold.
 
 ## Test
