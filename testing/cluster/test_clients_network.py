@@ -12,14 +12,15 @@ from pathlib import Path
 import pytest
 import redis
 
-from harness import eventually, open_bug
+from harness import NEEDS_ROOT, eventually, open_bug
 from relay import Relay, forged, untagged
+from test_sites import put_at_both, site, start_sites  # noqa: F401
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
 from tidecast.cluster import Cluster  # noqa: E402
 from tidecast.connection import ConnectionLost  # noqa: E402
-from tidecast.dialer import Dialer  # noqa: E402
+from tidecast.dialer import Dialer, Merit  # noqa: E402
 
 
 @pytest.fixture
@@ -369,13 +370,14 @@ def test_a_login_that_outlasts_its_try_is_kept_until_its_node_ends(has_restarted
         server = "%s:%d" % listener.getsockname()
         with closing(Dialer([server], "ops", "right", None)) as dialer:
             with pytest.raises(ConnectionLost):
-                dialer.open(server, 0.02)
+                dialer.open(server, 0.02, lambda _: Merit.SERVES)
             with listener.accept()[0] as first:
                 first.sendall(b"+OK\r\n")
                 if has_restarted:
                     first.shutdown(socket.SHUT_WR)
                 with pytest.raises(ConnectionLost) if has_restarted else nullcontext():
-                    dialer.open(server, 0.02).close()  # Nobody answers a new login.
+                    # Nobody answers a new login.
+                    dialer.open(server, 0.02, lambda _: Merit.SERVES).close()
 
 
 def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):
@@ -468,6 +470,31 @@ def test_a_name_leads_past_a_node_that_knows_nobody(lab, monkeypatch):
     give_name(monkeypatch, *(("127.0.0.1", lab.node(node)["port"]) for node in (6, 5)))
     client = connect("book.test:1")
     assert eventually(lambda: served(client, "k"), 10) and client.write(Write())
+
+
+@NEEDS_ROOT
+def test_a_name_leads_to_the_live_site(start_sites, monkeypatch):  # noqa: F811
+    live, warm, _ = start_sites()
+    give_name(monkeypatch, *(("127.0.0.1", lab.node(5)["port"]) for lab in (live, warm)))
+    put_at_both(live, "k")
+    writer, reader = connect("book.test:1"), connect("book.test:1", name="")
+    assert writer.write(Write()) and eventually(lambda: served(reader, "k"))
+    site(live, "switch")
+    put_at_both(warm, "k")
+    assert writer.write(Write()) and connect("book.test:1", name="new").write(Write())
+    assert eventually(lambda: served(reader, "k"))
+
+
+def test_a_name_leads_past_another_cluster(lab, start_lab, monkeypatch):
+    other = start_lab(1, memory="4MiB")
+    ours, theirs = (("127.0.0.1", each.node(5)["port"]) for each in (lab, other))
+    give_name(monkeypatch, ours)
+    cluster = Cluster(["book.test:1"], "", None, None, 30)
+    with closing(cluster.connect("book.test:1", 30)) as connection:
+        cluster.vouch_for(connection)
+    give_name(monkeypatch, theirs, ours)
+    with closing(cluster.connect("book.test:1", 30)) as connection:
+        assert connection.address == ours
 
 
 def test_a_discarded_number_is_refused_though_the_client_has_a_higher_one(lab):

@@ -42,7 +42,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     try {
       if (auto connection = ask(server, timeout, primary, is_live)) return std::move(*connection);
       trouble = fmt::format("{} is not {}", server, is_live ? "primary" : "at a site that serves");
-      search.on_answer(primary);
+      search.on_answer(server, primary, Clock::now() - asked >= timeout);
     } catch (const ConnectionLost& error) {
       trouble = error.what();
       lost = server;
@@ -79,7 +79,7 @@ Duration Cluster::on_silence(Duration silence) {
 }
 
 Connection Cluster::open(const std::string& server, Duration timeout) {
-  Connection connection = dialer_.open(server, timeout);
+  Connection connection = dialer_.open(server, timeout, [&](const Identity& node) { return roster_->may_use(server, node); });
   roster_->on_open(server, connection.address());
   return connection;
 }

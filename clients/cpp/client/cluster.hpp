@@ -39,6 +39,9 @@ class Cluster {
   // As connect(), but it learns of no further nodes.
   Connection identify(const std::string& server, Duration timeout);
 
+  // Whether a new connection to it may reach another node.
+  bool has_choice(const std::string& server) { return dialer_.has_choice(server); }
+
   // Call before using a node's result. See Roster::bind().
   void bind(const Connection& connection) { roster_->bind(connection.server(), connection.identity()); }
   // Call after each further INFO on a connection.

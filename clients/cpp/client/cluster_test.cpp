@@ -203,6 +203,67 @@ TEST(Cluster, ANameLeadsPastANodeThatKnowsNoPrimaryOrRefusesTheLogin) {
   }
 }
 
+// The primaries of a book's two sites, which "two.test" leads to in this order.
+class TwoAddresses : public testing::Test {
+ protected:
+  static std::string info(std::string_view cluster, std::string_view closed, int moves = 0) {
+    return fmt::format(
+        "role:primary\r\ncluster_id:{}\r\nbook_id:aa\r\nsite_moves:{}\r\nsite_role:{}\r\nsite_closed:{}",
+        cluster, moves, closed == "warm" ? closed : "paired", closed);
+  }
+  // `read` is its answer to each read, and `delay` is how long INFO takes.
+  static void become(ScriptedNode& node, const std::string& info, const std::string& read = kServed,
+                     Duration delay = {}) {
+    node.override_with([=](const Reply& command) -> std::optional<std::string> {
+      if (command.items[0].value_or("").starts_with("READ")) return read;
+      if (command.items[0] != "INFO") return std::nullopt;
+      std::this_thread::sleep_for(delay);
+      return fmt::format("${}\r\n{}", info.size(), info);
+    });
+  }
+
+  ScriptedNode second{{}, "", "127.0.0.2:0"};
+  const std::string port = second.server().substr(second.server().rfind(':'));
+  ScriptedNode first{{}, "", "127.0.0.3" + port};
+  const std::string name = "two.test" + port;
+};
+
+TEST_F(TwoAddresses, ANameLeadsPastASiteThatDoesNotServe) {
+  become(second, info("bb", ""));
+  for (const char* closed : {"warm", "yielded", "no_lease"}) {
+    become(first, info("aa", closed));
+    EXPECT_EQ(dial(name, {}, 60s).address().to_string(), second.server()) << closed;
+  }
+}
+
+TEST_F(TwoAddresses, ANameLeadsPastAnotherCluster) {
+  become(first, "role:primary\r\ncluster_id:cc");
+  become(second, "role:standby\r\ncluster_id:aa");
+  Cluster cluster({name}, {}, 60s, Cluster::Site::live);
+  cluster.roster().stay_with("aa");
+  EXPECT_EQ(cluster.connect(name).address().to_string(), second.server());
+}
+
+TEST_F(TwoAddresses, AReaderFollowsASwitchAndACommandDoesNot) {
+  become(first, info("aa", ""));
+  become(second, info("bb", "warm"), "-STALE warm");
+  Client client(options({name}));
+  Cluster command({name}, {}, 60s);
+  EXPECT_TRUE(client.read({"a"}));
+  command.connect(name);
+  become(first, info("aa", "warm", 1), "-STALE warm");
+  become(second, info("bb", "", 1));
+  EXPECT_TRUE(client.read({"a"}));
+  EXPECT_EQ(command.connect(name).cluster_id(), "aa");
+}
+
+TEST_F(TwoAddresses, ASearchGivesTheFartherSiteTimeToAnswer) {
+  become(first, info("aa", "warm"));
+  become(second, info("bb", ""), kServed, 120ms);
+  Cluster cluster({name}, {}, 60s, Cluster::Site::live);
+  EXPECT_EQ(cluster.connect_to_primary(Clock::now() + 20s).cluster_id(), "bb");
+}
+
 TEST(Cluster, EachAddressOfANameIsTried) {
   ScriptedNode node({kServed}, "role:replica", "127.0.0.2:0");
   const std::string port = node.server().substr(node.server().rfind(':'));

@@ -21,6 +21,20 @@ std::vector<Address> resolve(const std::string& server) try {
   throw ConnectionLost(error.what());
 }
 
+enum class Merit { answers, is_usable, knows_primary, serves };
+
+// A frozen node's kernel still accepts, so it takes some reply.
+Merit judge(Connection& connection, const Dialer::MayUse& may_use) {
+  connection.queue({"INFO"});
+  const Reply& reply = connection.receive();
+  if (reply.is_error()) return Merit::answers;
+  connection.take_info(reply);
+  const Identity& node = connection.identity();
+  if (may_use && !may_use(node)) return Merit::answers;
+  if (!node.is_primary && node.primary.empty()) return Merit::is_usable;
+  return node.site.is_live && node.site.is_open ? Merit::serves : Merit::knows_primary;
+}
+
 }  // namespace
 
 Dialer::Dialer(const std::vector<std::string>& servers, Access access)
@@ -28,7 +42,7 @@ Dialer::Dialer(const std::vector<std::string>& servers, Access access)
   std::ranges::copy_if(servers, std::back_inserter(names_), has_host_name);
 }
 
-Connection Dialer::open(const std::string& server, Duration timeout) {
+Connection Dialer::open(const std::string& server, Duration timeout, const MayUse& may_use) {
   if (auto admitted = take_admitted(server)) {
     admitted->set_timeout(timeout);
     return std::move(*admitted);
@@ -40,15 +54,15 @@ Connection Dialer::open(const std::string& server, Duration timeout) {
     std::ranges::rotate(addresses, std::ranges::find(addresses, answered_at_[server]));
   }
   std::optional<Connection> best;
+  Merit most{};
   std::exception_ptr failure;  // A refusal says more than a loss.
   for (const Address& address : addresses) {
     try {
       Connection connection = log_in(server, address, timeout);
-      connection.queue({"INFO"});  // A frozen node's kernel still accepts, so it takes some reply.
-      const Fields info(connection.receive().text);
-      const bool knows_primary = info.text("role") == "primary" || !info.text("primary").empty();
-      if (knows_primary || !best) best.emplace(std::move(connection));
-      if (knows_primary) break;
+      const Merit merit = judge(connection, may_use);
+      if (!best || merit > most) best.emplace(std::move(connection));
+      most = std::max(most, merit);
+      if (most == Merit::serves) break;
     } catch (const ConnectionLost&) {
       if (!failure) failure = std::current_exception();
     } catch (const Error&) {
@@ -58,7 +72,13 @@ Connection Dialer::open(const std::string& server, Duration timeout) {
   if (!best) std::rethrow_exception(failure);
   const std::lock_guard lock(mutex_);
   answered_at_[server] = best->address();
+  if (most == Merit::serves) waiting_.erase(server);  // That login may be at a worse node.
   return std::move(*best);
+}
+
+bool Dialer::has_choice(const std::string& server) {
+  const std::lock_guard lock(mutex_);
+  return answered_at_.contains(server);
 }
 
 Connection Dialer::log_in(const std::string& server, const Address& address, Duration timeout) {

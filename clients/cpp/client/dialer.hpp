@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -13,9 +14,14 @@ class Dialer {
   Dialer(const std::vector<std::string>& servers, Access access);
 
   const Access& access() const { return access_; }
-  // A name leads to the first of its addresses whose node knows a primary, or else to the first that answers.
-  // It starts from the one that it led to last.
-  Connection open(const std::string& server, Duration timeout);
+  // Whether the caller may use that node's cluster.
+  using MayUse = std::function<bool(const Identity&)>;
+  // A name leads to the first of its addresses whose node is of such a cluster, knows a primary, and is at a
+  // site that serves. Otherwise it leads to the one that gets furthest in that list. It starts from the one
+  // that it led to last.
+  Connection open(const std::string& server, Duration timeout, const MayUse& may_use = {});
+  // Whether it has had to choose among that name's addresses.
+  bool has_choice(const std::string& server);
 
  private:
   struct Login {

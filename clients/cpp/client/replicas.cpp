@@ -351,7 +351,11 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
   auto& connection = attempt.connection;
   if (connection) {
     try {
-      return exchange(attempt, timeout, scratch, reason);
+      Reading reading = exchange(attempt, timeout, scratch, reason);
+      if (reading || !(is_not_live(reading.reason) || !connection->site().is_open) ||
+          !cluster_.has_choice(connection->server()))
+        return reading;
+      connection.reset();  // Its name may lead to the other site too.
     } catch (const ConnectionLost&) {
       // Unless it was silent, it ended while it lay idle, and its node may have started again since.
       if (Clock::now() - attempt.began >= timeout) throw;

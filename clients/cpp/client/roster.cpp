@@ -58,6 +58,13 @@ bool Roster::is_bound_to(const std::string& cluster) const {
   return !id_.empty() && id_ == cluster;
 }
 
+bool Roster::may_use(const std::string& server, const Identity& node) const {
+  const std::lock_guard lock(mutex_);
+  if (site_ == Site::live || !id_.empty()) return !is_stranger(node);
+  const auto last = std::ranges::find(nodes_, server, &Node::server);
+  return last == nodes_.end() || last->cluster.empty() || last->cluster == node.cluster;
+}
+
 std::string Roster::cluster() const {
   const std::lock_guard lock(mutex_);
   return id_;
@@ -198,7 +205,7 @@ std::vector<std::string> Roster::to_ask_after(const std::string& left) const {
 }
 
 void Roster::check(const std::string& server, const Identity& node) const {
-  if (id_.empty() || node.cluster.empty() || node.cluster == id_ || follows(node)) return;
+  if (!is_stranger(node)) return;
   if (!book_.empty() && node.site.book == book_)
     throw Stranger(server + " is at a site that this client does not use, or has left", node);
   throw Stranger(
@@ -206,6 +213,10 @@ void Roster::check(const std::string& server, const Identity& node) const {
           "{} is of cluster {}, and this client of {}. After a restore or a recovery, make a new client",
           server, node.cluster, id_),
       node);
+}
+
+bool Roster::is_stranger(const Identity& node) const {
+  return !id_.empty() && !node.cluster.empty() && node.cluster != id_ && !follows(node);
 }
 
 bool Roster::follows(const Identity& node) const {

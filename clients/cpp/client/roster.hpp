@@ -59,6 +59,8 @@ class Roster {
   // Binds it before any node has answered.
   void stay_with(const std::string& cluster);
   bool is_bound_to(const std::string& cluster) const;
+  // Whether `server` should lead to that node. It is no Stranger, and a command does not change sites midway.
+  bool may_use(const std::string& server, const Identity& node) const;
   // These two are empty until they are known.
   std::string cluster() const;
   std::string book() const;
@@ -110,6 +112,7 @@ class Roster {
 
   // These need the lock.
   void check(const std::string& server, const Identity& node) const;
+  bool is_stranger(const Identity& node) const;
   bool follows(const Identity& node) const;
   void adopt(const Identity& node);
   Node& find_or_add(std::string_view server, const Address& address);

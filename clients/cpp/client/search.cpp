@@ -18,10 +18,11 @@ Duration Search::timeout_for(const std::string& server, Duration left) {
   return left > last_stretch_ ? hurried : silence_;
 }
 
-void Search::on_answer(const std::string& primary) {
+void Search::on_answer(const std::string& server, const std::string& primary, bool was_late) {
   is_answered_ = true;
   if (!primary.empty()) nodes_[primary].is_named = true;
-  for (auto& [server, node] : nodes_) node.is_lost = false;
+  for (auto& [name, node] : nodes_) node.is_lost = false;
+  if (was_late) on_loss(server, true);
 }
 
 void Search::on_loss(const std::string& server, bool was_hurried) {

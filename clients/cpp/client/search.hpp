@@ -22,8 +22,9 @@ class Search {
   // hold the search for long after an election has ended.
   Duration timeout_for(const std::string& server, Duration left);
 
-  // `primary` is the one that the node named, or empty.
-  void on_answer(const std::string& primary);
+  // `primary` is the one that the node named, or empty. If it `was_late`, a farther one of that name's
+  // addresses may have needed more time.
+  void on_answer(const std::string& server, const std::string& primary, bool was_late);
   // A node that only missed a short timeout may yet answer.
   void on_loss(const std::string& server, bool was_hurried);
   // Call it while the error is being handled.

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from .connection import Connection, ConnectionLost, ErrorReply, Site, Watch, encode_command
-from .dialer import Dialer
+from .dialer import Dialer, Merit
 from .errors import Error
 from .roster import VOTERS, Roster, to_fields
 
@@ -26,6 +26,14 @@ def _fields(connection: Connection, lines: Any) -> dict[str, str]:
     if not isinstance(lines, bytes):
         raise connection.malformed()
     return to_fields(lines)
+
+
+def _identify(connection: Connection, reply: Any) -> None:
+    info = connection.info = _fields(connection, reply)
+    connection.cluster_id, connection.heard = info["cluster_id"], time.monotonic()
+    role, moves = info["site_role"], connection.number(info["site_moves"] or "0")
+    connection.site = Site(info["book_id" if role else "cluster_id"], moves, role not in ("", "alone"),
+                           NOT_LIVE.isdisjoint((role, info["site_closed"])))
 
 
 class Cluster:
@@ -53,6 +61,10 @@ class Cluster:
         self._take_nodes(connection, connection.require("NODES"))
         connection.tag_replies()
         return connection
+
+    def has_choice(self, server: str) -> bool:
+        """Whether a new connection to it may reach another node."""
+        return self._dialer.has_choice(server)
 
     def vouch_for(self, connection: Connection) -> None:
         """Roster.bind(), for when nothing is unanswered. A node that was still joining may have had no id, or
@@ -132,6 +144,8 @@ class Cluster:
                 connection.close()
                 failed.clear()
                 named.add(primary)
+                if time.monotonic() - asked >= timeout:  # A name's farther address may need more time.
+                    timeouts[server] = 2 * timeout
             except ConnectionLost as error:
                 lost, trouble = server, str(error)
                 if timeout < self.silence and time.monotonic() - asked >= timeout:
@@ -168,16 +182,21 @@ class Cluster:
             witness.close()
 
     def _open(self, server: str, timeout: float) -> Connection:
-        connection = self._dialer.open(server, timeout)
+        connection = self._dialer.open(server, timeout, self._judge)
         self.roster.on_open(connection)
         return connection
 
+    def _judge(self, connection: Connection) -> Merit:
+        _identify(connection, connection.require("INFO"))  # A frozen node's kernel still accepts.
+        info = connection.info
+        if not self.roster.may_use(connection):
+            return Merit.ANSWERS
+        if info["role"] != "primary" and not info["primary"]:
+            return Merit.IS_USABLE
+        return Merit.SERVES if connection.site.is_live and not info["site_closed"] else Merit.KNOWS_PRIMARY
+
     def _take_info(self, connection: Connection, reply: Any) -> None:
-        info = connection.info = _fields(connection, reply)
-        connection.cluster_id, connection.heard = info["cluster_id"], time.monotonic()
-        role, moves = info["site_role"], connection.number(info["site_moves"] or "0")
-        connection.site = Site(info["book_id" if role else "cluster_id"], moves, role not in ("", "alone"),
-                               NOT_LIVE.isdisjoint((role, info["site_closed"])))
+        _identify(connection, reply)
         self.roster.on_info(connection)
 
     def _take_nodes(self, connection: Connection, reply: Any) -> None:

@@ -2,19 +2,30 @@
 from __future__ import annotations
 
 import ipaddress
-import re
 import socket
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from enum import IntEnum
 from typing import Any
 
 from .connection import Connection, ConnectionLost, ErrorReply, WrongHost, split_address
 from .errors import Error
 
-_KNOWS_PRIMARY = re.compile(rb"^(role:primary|primary:\S)", re.MULTILINE)
 _LONGEST_LOGIN = 600  # One that has waited for this long may have lost its node without a word.
+
+
+class Merit(IntEnum):
+    """Of a node that a name leads to. Each includes those before it."""
+
+    ANSWERS = 0
+    IS_USABLE = 1  # The client may use its cluster.
+    KNOWS_PRIMARY = 2
+    SERVES = 3  # Its site does.
+
+
+Judge = Callable[[Connection], Merit]
 
 
 def resolve(server: str) -> list[tuple[Any, ...]]:
@@ -43,9 +54,9 @@ class Dialer:
         # later one. Each is here with the time at which its try ended.
         self._waiting: dict[str, tuple[Connection, float]] = {}
 
-    def open(self, server: str, timeout: float) -> Connection:
-        """A name leads to the first of its addresses whose node knows a primary, or else to the first that
-        answers. It starts with the one that it led to last."""
+    def open(self, server: str, timeout: float, judge: Judge) -> Connection:
+        """A name leads to the first of its addresses whose node has the most merit. It starts with the one
+        that it led to last."""
         if admitted := self._take_admitted(server, timeout):
             return admitted
         host, port = split_address(server)
@@ -59,32 +70,39 @@ class Dialer:
         if len(addresses) == 1:
             return self._log_in(server, addresses[0], timeout)
         addresses.sort(key=lambda address: bool(address != self._answered_at.get(server)))
-        connection, self._answered_at[server] = self._choose(server, addresses, timeout)
+        connection, self._answered_at[server] = self._choose(server, addresses, timeout, judge)
         return connection
+
+    def has_choice(self, server: str) -> bool:
+        """Whether it has had to choose among that name's addresses."""
+        return server in self._answered_at
 
     def close(self) -> None:
         while self._waiting:
             self._waiting.popitem()[1][0].close()
 
-    def _choose(self, server: str, addresses: list[Any], timeout: float) -> tuple[Connection, Any]:
-        answered: list[tuple[Connection, Any]] = []
+    def _choose(self, server: str, addresses: list[Any], timeout: float,
+                judge: Judge) -> tuple[Connection, Any]:
+        answered: list[tuple[Merit, Connection, Any]] = []
         failures: list[Exception] = []
         for address in addresses:
             try:
                 connection = self._log_in(server, address, timeout)
-                info = connection.require("INFO")  # A frozen node's kernel still accepts.
+                merit = judge(connection)
             except (ConnectionLost, Error) as failure:
                 failures.append(failure)
                 continue
-            answered.append((connection, address))
-            if isinstance(info, bytes) and _KNOWS_PRIMARY.search(info):
-                answered.reverse()
+            answered.append((merit, connection, address))
+            if merit == Merit.SERVES:
+                if waiting := self._waiting.pop(server, None):  # That login may be at a worse node.
+                    waiting[0].close()
                 break
         if not answered:  # A refusal says more than a loss.
             raise min(failures, key=lambda failure: isinstance(failure, ConnectionLost))
-        for connection, _ in answered[1:]:
+        answered.sort(key=lambda answer: -answer[0])
+        for _, connection, _ in answered[1:]:
             connection.close()
-        return answered[0]
+        return answered[0][1:]
 
     def _log_in(self, server: str, address: tuple[str, int], timeout: float) -> Connection:
         connection = self._connect(server, address, timeout)

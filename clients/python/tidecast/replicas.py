@@ -197,7 +197,10 @@ class Replicas:
         if kept := self._connections.pop(server, None):
             began = time.monotonic()
             try:
-                return self._exchange(kept, commands, timeout)
+                replies = self._exchange(kept, commands, timeout)
+                if not (_is_closed(kept, replies[0]) and self._cluster.has_choice(server)):
+                    return replies
+                self._connections.pop(server).close()  # Its name may lead to the other site too.
             except ConnectionLost:
                 # Unless it was silent, it ended while it lay idle, and its node may have started again since.
                 if time.monotonic() - began >= timeout:
@@ -222,6 +225,12 @@ class Replicas:
         if self._patience is not None:
             connection.require("PATIENCE", round(self._patience * 1e6))
         return connection
+
+
+def _is_closed(connection: Connection, reply: Any) -> bool:
+    """Whether that is the refusal of a node whose site does not serve."""
+    return isinstance(reply, ErrorReply) and bool(
+        connection.info["site_closed"] or NOT_LIVE.intersection(str(reply).split()[1:2]))
 
 
 def _is_sound(replies: list[Any], least: int, keys: int | None, is_group: bool) -> bool:

@@ -95,6 +95,10 @@ class Roster:
         is_spared = passed_over and server in self._listed and not self._known_of(server).is_avoided
         return 0 if is_spared else passed_over
 
+    def may_use(self, connection: Connection) -> bool:
+        """Whether that node's cluster may answer."""
+        return not self.id or connection.cluster_id in ("", self.id) or self._follows(connection.site)
+
     def pass_over(self, server: str) -> None:
         """That node has refused a read, since its site is not the live one."""
         known = self._known_of(server)
@@ -229,7 +233,7 @@ class Roster:
 
     def _check(self, connection: Connection) -> None:
         theirs = connection.cluster_id
-        if theirs and self.id and theirs != self.id and not self._follows(connection.site):
+        if not self.may_use(connection):
             if self._site.book and connection.site.book == self._site.book:
                 raise ConnectionLost(f"{connection.server} is at a site that this client has left")
             raise ConnectionLost(f"{connection.server} is of cluster {theirs}, and this client of {self.id}."
