@@ -193,5 +193,31 @@ TEST_F(StalledThreads, APrimaryWhoseSequencerHasStalledVotesAndConfirms) {
   trial->settle();
 }
 
+TEST_F(StalledThreads, AFormerPrimaryRefusesTheWritesOfAConnectionThatHasNoneInDoubt) {
+  scenario.sequencers.threads = 1;
+  start();
+  trial->await_answers();
+  const auto put = [&](const Batch::Connection& connection) {
+    auto batch = Batch::alone({.steps = {{writes::Verb::put, 0, {.size = 16}}}}, cluster().oracle.newest(),
+                              connection);
+    process(0).submit(batch);
+    return batch;
+  };
+  ASSERT_TRUE(process(0).stall(sequencer, kForEver));
+  const auto old = std::make_shared<writes::Origin>();
+  const auto taken = put(old);
+  run_until([&] { return log(0).is_table_held() && !process(0).peer().takes_writes(); });
+  const auto behind = put(old), other = put(std::make_shared<writes::Origin>());
+  run(5);
+  ASSERT_EQ(other->state, Batch::State::failed);
+  EXPECT_EQ(other->outcomes.at(0).status, writes::Status::not_primary);
+  EXPECT_EQ(taken->state, Batch::State::sent);
+  EXPECT_EQ(behind->state, Batch::State::sent);
+  process(0).end_stall();
+  run_until([&] { return behind->state == Batch::State::failed; });
+  EXPECT_NE(taken->state, Batch::State::sent);
+  trial->settle();
+}
+
 }  // namespace
 }  // namespace tidecast::sim

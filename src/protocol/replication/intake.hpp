@@ -45,7 +45,7 @@ class Intake {
   };
   struct Held {
     writes::Batch* batch;
-    std::optional<Ticket> ticket;  // None if it was refused.
+    Ticket ticket;
   };
 
   bool release(const Peer* peer);
@@ -54,6 +54,8 @@ class Intake {
   std::priority_queue<Waiting> waiting_;
   std::uint64_t last_tag_ = 0;
   std::deque<Held> held_;
+  // Each waits only for its own connection's batches in `held_`. All those are earlier, since it is severed.
+  std::vector<writes::Batch*> refused_;
 };
 
 }  // namespace tidecast::replication
