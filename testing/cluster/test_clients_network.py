@@ -486,7 +486,7 @@ def test_a_name_leads_to_the_live_site(start_sites, monkeypatch):  # noqa: F811
 
 
 def test_a_name_leads_past_another_cluster(lab, start_lab, monkeypatch):
-    other = start_lab(1, memory="4MiB")
+    other = start_lab(5, memory="4MiB")
     ours, theirs = (("127.0.0.1", each.node(5)["port"]) for each in (lab, other))
     give_name(monkeypatch, ours)
     cluster = Cluster(["book.test:1"], "", None, None, 30)

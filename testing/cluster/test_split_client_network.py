@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from callers import Client, Write
 from cluster import VOTERS
 from deployed import CLONE_NEWNET, LIBC, Deployed
 from harness import NEEDS_ROOT, comes_true, eventually, run
@@ -89,3 +90,15 @@ def test_an_operator_can_give_it_the_role_back_beside_clients_on_the_other_side(
     given = site.log(0).count("giving way")
     assert not comes_true(lambda: far.info() and site.log(0).count("giving way") > given, 15)
     assert site.client(0).call("PUT", "k", "after")
+
+
+def test_a_library_that_searches_calls_it_often_enough():
+    with Racks() as site:
+        site.deploy(len(VOTERS), settings={"timers.election": "200ms", "timers.heartbeat": "1ms"})
+        eventually(lambda: site.command("handover", 0, check=False).returncode == 0)
+        with Client([f"{site.ip(node)}:7400" for node in VOTERS], name="desk", user="ops", timeout=60,
+                    password=site.password("ops"), tls_ca=str(site.site / "ca.pem")) as client:
+            assert client.write(Write())
+            ip("link set uplink down")
+            eventually(lambda: "giving way" in site.log(0))
+            assert client.write(Write())

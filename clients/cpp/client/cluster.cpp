@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "client/callees.hpp"
 #include "client/search.hpp"
 
 namespace tidecast::client {
@@ -31,6 +32,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   if (!successor_.empty()) primary = std::exchange(successor_, {});
   std::string lost;  // Its peers go on naming a dead primary for a while.
   Search search(silence_, deadline - Clock::now());
+  Callees callees;
   for (const Instant began = Clock::now();;) {
     const bool redirected = !primary.empty() && primary != lost;
     const std::string server = redirected ? primary : search.choose(roster_->to_ask_after(left));
@@ -40,13 +42,16 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     bool is_live = true;
     primary.clear();
     try {
-      if (auto connection = ask(server, timeout, primary, is_live)) return std::move(*connection);
+      Connection connection = open(server, timeout);
+      if (ask(connection, primary, is_live)) return connection;
+      if (is_live && asked > began + kLocalSearch) callees.add(std::move(connection));
       trouble = fmt::format("{} is not {}", server, is_live ? "primary" : "at a site that serves");
       search.on_answer(server, primary, Clock::now() - asked >= timeout);
     } catch (const ConnectionLost& error) {
       trouble = error.what();
       lost = server;
       search.on_loss(server, timeout < silence_ && Clock::now() - asked >= timeout);
+      callees.call(Clock::now());
     } catch (const Error& error) {
       if (redirected) throw;
       trouble = error.what();
@@ -79,7 +84,8 @@ Duration Cluster::on_silence(Duration silence) {
 }
 
 Connection Cluster::open(const std::string& server, Duration timeout) {
-  Connection connection = dialer_.open(server, timeout, [&](const Identity& node) { return roster_->may_use(server, node); });
+  Connection connection =
+      dialer_.open(server, timeout, [&](const Identity& node) { return roster_->may_use(server, node); });
   roster_->on_open(server, connection.address());
   return connection;
 }
@@ -117,24 +123,22 @@ bool Cluster::find_voters(Connection& teller, Instant now, Duration timeout) {
   return true;
 }
 
-std::optional<Connection> Cluster::ask(const std::string& server, Duration timeout, std::string& primary,
-                                       bool& is_live) {
-  Connection connection = open(server, timeout);
+bool Cluster::ask(Connection& connection, std::string& primary, bool& is_live) {
   connection.info();
   on_info(connection);
   const Identity& node = connection.identity();
   if (roster_->site() == Site::live) {
     is_live = node.site.is_live;
-    if (!is_live || (node.is_primary && !node.site.is_open)) return std::nullopt;
+    if (!is_live || (node.is_primary && !node.site.is_open)) return false;
   }
   roster_->on_nodes(node, connection.nodes());
   if (node.is_primary) {
     witness_.watch(connection.address(), node.epoch, node.cluster);
     connection.set_timeout(silence_);
-    return connection;
+    return true;
   }
   if (!node.primary.empty()) primary = roster_->learn_voter(node.primary, node.cluster);
-  return std::nullopt;
+  return false;
 }
 
 }  // namespace tidecast::client

@@ -52,8 +52,8 @@ class Cluster {
 
  private:
   Connection open(const std::string& server, Duration timeout);
-  std::optional<Connection> ask(const std::string& server, Duration timeout, std::string& primary,
-                                bool& is_live);
+  // Whether that node is the primary that a search wants.
+  bool ask(Connection& connection, std::string& primary, bool& is_live);
 
   const std::shared_ptr<Roster> roster_;
   Dialer dialer_;

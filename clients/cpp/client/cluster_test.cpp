@@ -6,6 +6,7 @@
 #include <netdb.h>
 #include <poll.h>
 
+#include "client/search.hpp"
 #include "client/test_node.hpp"
 
 namespace tidecast::client {
@@ -173,6 +174,31 @@ TEST(Cluster, VotersAreAskedAboutASilentPrimaryBeforeReplicas) {
   EXPECT_EQ(first, &voter);
 }
 
+TEST(Cluster, ALongSearchGoesOnCallingAVoterThatAnswered) {
+  const Fd silent = listen_on(Address::parse("127.0.0.1:0"));
+  std::atomic<int> calls = 0;  // Beyond those of its visits.
+  ScriptedNode voter({}, "role:standby\r\nprimary:" + local_address(silent.get()).to_string());
+  voter.override_with([&](const Reply& command) {
+    calls += command.items[0] == "INFO" ? 1 : -1;
+    return std::nullopt;
+  });
+  Cluster cluster({voter.server()}, {}, 300ms);
+  for (int searches = 0; searches < 10 && calls < 2; ++searches)
+    EXPECT_THROW(cluster.connect_to_primary(Clock::now() + 1500ms), ConnectionLost);
+  EXPECT_GE(calls, 2);
+}
+
+TEST(Search, ALostNodeGetsShortTriesAgainOnceAnotherAnswers) {
+  Search search(5s, 1h);
+  const Duration first = search.timeout_for("silent", 1h);
+  search.on_loss("silent", true);
+  search.on_answer("near", "", false);
+  EXPECT_EQ(search.timeout_for("silent", 1h), 2 * first);
+  search.on_loss("silent", false);
+  search.on_answer("near", "", false);
+  EXPECT_EQ(search.timeout_for("silent", 1h), first);
+}
+
 TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
   ScriptedNode primary({":0", ":5"});
   const std::string port = primary.server().substr(primary.server().rfind(':'));
@@ -246,12 +272,12 @@ TEST_F(TwoAddresses, ANameLeadsPastAnotherCluster) {
 
 TEST_F(TwoAddresses, AReaderFollowsASwitchAndACommandDoesNot) {
   become(first, info("aa", ""));
-  become(second, info("bb", "warm"), "-STALE warm");
+  become(second, info("bb", "warm"), "-STALE warm 0");
   Client client(options({name}));
   Cluster command({name}, {}, 60s);
   EXPECT_TRUE(client.read({"a"}));
   command.connect(name);
-  become(first, info("aa", "warm", 1), "-STALE warm");
+  become(first, info("aa", "warm", 1), "-STALE warm 0");
   become(second, info("bb", "", 1));
   EXPECT_TRUE(client.read({"a"}));
   EXPECT_EQ(command.connect(name).cluster_id(), "aa");

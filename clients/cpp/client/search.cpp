@@ -1,6 +1,7 @@
 #include "client/search.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidecast::client {
 
@@ -21,7 +22,9 @@ Duration Search::timeout_for(const std::string& server, Duration left) {
 void Search::on_answer(const std::string& server, const std::string& primary, bool was_late) {
   is_answered_ = true;
   if (!primary.empty()) nodes_[primary].is_named = true;
-  for (auto& [name, node] : nodes_) node.is_lost = false;
+  for (auto& [name, node] : nodes_) {
+    if (std::exchange(node.is_lost, false)) node.timeout = kLeastTimeout;
+  }
   if (was_late) on_loss(server, true);
 }
 

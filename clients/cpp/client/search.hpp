@@ -19,7 +19,8 @@ class Search {
   // The first that has not refused the login, or been found untrusted. One node's files may be out of date.
   const std::string& choose(const std::vector<std::string>& servers);
   // For a try that follows no redirection. It starts short and doubles, so that a silent one does not
-  // hold the search for long after an election has ended.
+  // hold the search for long after an election has ended. It starts short again if it was lost and another
+  // answers.
   Duration timeout_for(const std::string& server, Duration left);
 
   // `primary` is the one that the node named, or empty. If it `was_late`, a farther one of that name's

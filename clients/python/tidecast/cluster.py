@@ -4,8 +4,10 @@ from __future__ import annotations
 import copy
 import time
 from collections.abc import Sequence
+from contextlib import closing
 from typing import Any
 
+from .callees import Callees
 from .connection import Connection, ConnectionLost, ErrorReply, Site, Watch, encode_command
 from .dialer import Dialer, Merit
 from .errors import Error
@@ -106,6 +108,10 @@ class Cluster:
 
     def connect_to_primary(self, deadline: float) -> Connection:
         """Raises Error if the primary refuses the login or is not trusted, or if no node is any better."""
+        with closing(Callees()) as callees:
+            return self._search(deadline, callees)
+
+    def _search(self, deadline: float, callees: Callees) -> Connection:
         # `left` is empty unless the next node should be at the other site.
         (primary, left), self.roster.trail = self.roster.trail, ("", "")
         primary, self._successor = self._successor or primary, ""
@@ -141,8 +147,12 @@ class Cluster:
                     return connection
                 elif info["primary"]:
                     primary = self.roster.learn_voter(info["primary"], connection.cluster_id)
-                connection.close()
-                failed.clear()
+                if connection.site.is_live and asked > began + _LOCAL_SEARCH:
+                    callees.add(connection)
+                else:
+                    connection.close()
+                while failed:
+                    timeouts.pop(failed.pop(), None)  # Their tries start short again.
                 named.add(primary)
                 if time.monotonic() - asked >= timeout:  # A name's farther address may need more time.
                     timeouts[server] = 2 * timeout
@@ -152,6 +162,7 @@ class Cluster:
                     timeouts[server] = 2 * timeout
                 else:
                     failed.add(server)
+                callees.call()
             except Error as error:
                 refusals[server], trouble = error, str(error)
             self.roster.suspect(server)
