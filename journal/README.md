@@ -162,12 +162,14 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [figures-0.5.1.md](figures-0.5.1.md) | What did each run for release 0.5.1 give, beside each target? |
 | [figures-0.6.0.md](figures-0.6.0.md) | What do the fixes of release 0.6.0 cost in writes and reads? |
 | [figures-0.7.0.md](figures-0.7.0.md) | What has the work on the write path gained over 0.6.0? |
+| [tables-0.7.0.md](tables-0.7.0.md) | What did the manual say of 0.7.0's speed, large tables included? |
 | [figures-0.8.0.md](figures-0.8.0.md) | What did the fixes of 0.8.0 cost in speed? |
 | [outside-check-0.5.0.md](outside-check-0.5.0.md) | What did the torture, the simulator, an upgrade and power cuts show of release 0.5.0? |
 | [outside-check-0.5.1.md](outside-check-0.5.1.md) | What did the same checks, and a rolling upgrade, show of release 0.5.1? |
 | [outside-check-0.7.0.md](outside-check-0.7.0.md) | Do the promises hold through death notices, real power cuts and switches, and what was not checked? |
 | [release-checks-0.7.0.md](release-checks-0.7.0.md) | Do older files, an upgrade, the package, a fresh clone and untidy input work with release 0.7.0? |
 | [release-checks-0.7.0-simulator.md](release-checks-0.7.0-simulator.md) | Does release 0.7.0 pass fresh seeds and tortures, and is every planted bug still caught? |
+| [release-checks-0.8.0.md](release-checks-0.8.0.md) | What was checked for release 0.8.0, on which code, and what was not? |
 | [outside-check-of-threads.md](outside-check-of-threads.md) | Do the promises hold with several appliers, several sequencers and a sender? |
 | [outside-check-of-two-sites.md](outside-check-of-two-sites.md) | Do the promises of two sites hold, and what was not checked? |
 | [outside-check-of-groups.md](outside-check-of-groups.md) | Do the promises hold for `FIND`, and for a feed that leaves misfits out? |

@@ -108,7 +108,7 @@ The lab with several threads refuses far more than 0.6.0, even in its calmest ru
 
 ## The release
 
-Release 0.6.0 (12b6f23) and 069b06c ran in turn, three times each, on a 32-core EPYC of family 25. [The manual](../docs/performance.md#method) has the commands. No answer was wrong.
+Release 0.6.0 (12b6f23) and 069b06c ran in turn, three times each, on a 32-core EPYC of family 25. [The manual](tables-0.7.0.md#method) has the commands. No answer was wrong.
 That commit lacks the fix of [K606](bugs/K606-inherited-bound-misses-a-jump.md), which changes how nodes begin to serve under a new primary.
 The host was calm in the first round. It then withheld up to 28% of the time, mostly from 069b06c, whose cores waited 0.6, 266 and 335 s for it, against 1.5, 2.9 and 94 s in the shorter rounds of 0.6.0. No run was left out.
 
@@ -245,8 +245,8 @@ In a repeat, the primary warned that the room was needed for a checkpoint, and s
 
 ## Crowded replicas, small frames and local reads
 
-Release 0.6.0 and 3cb6a5a ran in turn, three times each, on family 25, with seed 131. The host withheld 0.9% at most. The manual has each run's figures for [64 replicas under `trading`](../docs/performance.md#realistic-writes-beside-060),
-[an MTU of 1,500](../docs/performance.md#real-disks-and-small-frames), [`core-each`](../docs/performance.md#the-whole-load-on-64-replicas) and [local reads](../docs/performance.md#local-reads).
+Release 0.6.0 and 3cb6a5a ran in turn, three times each, on family 25, with seed 131. The host withheld 0.9% at most. The manual has each run's figures for [64 replicas under `trading`](tables-0.7.0.md#realistic-writes-beside-060),
+[an MTU of 1,500](tables-0.7.0.md#real-disks-and-small-frames), [`core-each`](tables-0.7.0.md#the-whole-load-on-64-replicas) and [local reads](tables-0.7.0.md#local-reads).
 With three replicas to a core, `trading` is no faster than in 0.6.0, but far fewer reads are refused.
 
 Labs of 16 replicas had three needless elections in this section's and the last's runs, while the host withheld only 0.02 to 0.21%. One each was at 17565f7, ec2b4eb and 3cb6a5a, and none was traced.
@@ -254,7 +254,7 @@ The first two came in the first such lab on a new virtual machine, whose memory 
 
 ## The final comparison
 
-Release 0.6.0 (12b6f23) and c47c848 ran in turn, three times each, on family 25, with `--seed 173 --seconds 4 --mix 50,25,15,10`. Neither the seed nor the mix had been used before. [The manual](../docs/performance.md#method) has the labs.
+Release 0.6.0 (12b6f23) and c47c848 ran in turn, three times each, on family 25, with `--seed 173 --seconds 4 --mix 50,25,15,10`. Neither the seed nor the mix had been used before. [The manual](tables-0.7.0.md#method) has the labs.
 Before the first run, 80 GiB of the new machine's memory were touched and freed. The host withheld up to 0.81% of the time in the first round, and up to 0.17% after it. No answer was wrong, there was no needless election, and no run was left out.
 
 A cell holds `send_to_serve` and `apply_to_serve` as p50/p99 in µs, the share refused, and million writes a second. Q stands for a median `send_to_serve` of 1.0 to 2.8 s, which is the queue at the clients.

@@ -53,3 +53,23 @@ Release 0.7.0 and 2f564f7 ran in the same way, with `--seed 2029`, on a somewhat
 | Five nodes, top rate | Million writes/s | 1.92, 1.60, 1.90 | 1.64, 1.69, 1.80 | 0.89 |
 
 The five nodes have applier threads, which now read a copy of each record (K993). That may be their loss, but the ranges overlap. The tag after each of a library's commands (K180) is in none of these runs.
+
+## The release
+
+Release 0.7.0 and 23d026e ran in turn, three times each, on a calm 32-core EPYC, with `--seed 2039 --skew 0.95 --mix 42,28,17,13`, on which nothing was tuned. No answer was wrong. [The manual](../docs/performance.md) has every run.
+Only the fixes of K1280 to K1284 came later. Of those, K1282 touches the path of a refused write.
+
+| Figure | Ratio of medians |
+|---|---|
+| Top rate with 8 replicas | 0.90 |
+| With five nodes | 1.01 |
+| With 16 replicas | 0.98 |
+| With 64 replicas | 1.12, within the runs' range |
+| Writes under the whole load on 64 replicas | 0.88 |
+| Writes carried between fail-overs | 0.80 |
+| Median lag with 8 replicas | 1.11, and 1.22 on the real disk |
+| A local check by range, 16 in a call | 1.12 |
+
+The real disk gave 0.7.0 a top rate of 1.23 million writes a second in the very first run, and under half of that later. So the disk slowed, and that row compares little.
+One run of the fail-overs under 23d026e was ended by the limit of 60 s that the script had set, and printed nothing. The other five took 47 to 55 s. Whether it was only slow is not known.
+Which fix costs what was not timed.
