@@ -164,3 +164,10 @@ The power cuts failed now and then beside other labs, with `Input/output error` 
 Making such a namespace on purpose gave the same error every time. Each mount now takes a new loop device, and the harness's own test holds such a namespace.
 
 New cuts follow a backup, an export, an archiver's report and a mirror's save. All four passed on the product as it was, and failed once `fsync` and `fdatasync` were made to do nothing.
+
+## A live site that had yet to hear its stranded copy
+
+`test_a_copy_that_outlasts_the_log_says_so_and_can_still_be_promoted` failed once on an overloaded host, because `site switch` was refused for hearing no copy, and not for a stranded one. By reading, the two sites dial each other apart after a cut, each with its own pause, and the test had waited only for the warm one.
+It now also waits for the live site's warning. The failure did not come again in ten runs before that change.
+
+In the same run, `Overload.OfManyClausesClosesNoConnection` had connections closed under the thread sanitizer, at a low priority. It passed at a high one. That its 400 writers starved, and so passed for stalled clients, is a guess.

@@ -43,7 +43,8 @@ Its finds are K1290 to K1294. The changelog's steps have changed since, and only
 
 ## What was not checked
 
-Nobody but their authors has tried the fixes that came after 79bf1b2, or read the tests that they replaced.
+A last tester had 15 minutes for the fixes that came after 79bf1b2, and found nothing. On real nodes it tried those of K837, K904, K990 and K1281 to K1284, and a part of K1271. Nobody but their authors has tried the others.
+It judged two replaced tests to be weaker. `StalledWriter` allows 10 s where its expected failure had allowed 200 ms, and `AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn` no longer checks the roster, nor a right date.
 
 These leads were not followed:
 

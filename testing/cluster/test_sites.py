@@ -227,6 +227,7 @@ def test_a_copy_that_outlasts_the_log_says_so_and_can_still_be_promoted(start_si
     strand(live, link, kept)
     eventually(lambda: warns(warm, "This copy cannot go on"))
     assert warns(warm, f"this copy ends at {kept}")
+    eventually(lambda: warns(live, "copy cannot go on"))  # It learns that on a connection of its own.
     assert "stays live" in refusal(live, "switch")
     live.run("power", "off")
     assert f"kept is {kept}." in site(warm, *PROMOTE).stdout
