@@ -1,6 +1,6 @@
 # The release checks of 0.8.0
 
-Most of these ran before the last fixes, so each names its code. The testers were models. The machine was busy, so no time is a measurement. [The figures](figures-0.8.0.md#the-release) has the speed.
+Some of these ran before the last fixes, so each names its code. The testers were models. The machine was busy, so no time is a measurement. [The figures](figures-0.8.0.md#the-release) has the speed.
 
 ## The record of requests
 
@@ -14,12 +14,15 @@ A tester recorded about 49 million requests and 58 million reads at 79bf1b2, whi
 | Two sites | 473,000 | 9.0 ms | 10 ms |
 | Two sites | 369,000 | 700 µs | 1 ms |
 
+Four of those runs were repeated with new seeds after the last fix, at 7a0930a: one with polling nodes, both with 64 replicas, and two sites at 1 ms. They judged 2.0 million requests and 10.2 million reads, and every promise that they check held. The machine was busy, so the nodes also refused 8.8 million reads.
+
 The checker caught all 43 falsified records at one site, and 67 of 69 at two. It does not judge values that were read at discarded numbers, nor some of the old site's answers near a promotion.
 It did not judge the goals for speed, most timings of elections, or many promises about the libraries, the local reader and limits.
 
 ## Fresh seeds
 
-At 79bf1b2, 20,100 seeds ran from 880,000,000, with 0.7.0's [mix of options](release-checks-0.7.0-simulator.md#fresh-seeds), but for 3,000 that had `--stalls`. One failed, which is [K1340](bugs/K1340-a-stray-put-spoiled-a-checkpoint.md), and it passes with that fix.
+At 79bf1b2, 20,100 seeds ran from 880,000,000, with [the options that 0.7.0 had](release-checks-0.7.0-simulator.md#fresh-seeds), and 3,000 of them with `--stalls`. One failed, which is [K1340](bugs/K1340-a-stray-put-spoiled-a-checkpoint.md), and it passes with that fix.
+After the last fix, 25,100 seeds from 890,000,000 and 891,000,000 passed, with the same options.
 
 `NarrowLinks.NorDoesALaterOverload` fails with `SEED=14`, which was not traced.
 
@@ -39,12 +42,14 @@ Four show open bugs: K3, K18, K21 and K32. The fifth needs five checkpoints unde
 
 A tester upgraded 40 clusters and 13 pairs of sites from 0.7.0 to 79bf1b2, most of the clusters while they lost disks, and took one pair back. It checked about 285,000 acknowledged writes, and 0.7.0's folders, exports, archives, mirrors and cursors. Formats 1 to 4 were opened only as the kept files of the tests.
 It also installed the package into a private overlay, and ran the README's job and programs in three languages from it. The units did not run under systemd.
-Its finds are K1290 to K1294. The changelog's steps have changed since, and only `upgrade.py` has followed the new order.
+Its finds are K1290 to K1294. The changelog's steps have changed since, and only `upgrade.py` has followed the new order. It passes at 7a0930a.
 
 ## What was not checked
 
 A last tester had 15 minutes for the fixes that came after 79bf1b2, and found nothing. On real nodes it tried those of K837, K904, K990 and K1281 to K1284, and a part of K1271. Nobody but their authors has tried the others.
 It judged two replaced tests to be weaker. `StalledWriter` allows 10 s where its expected failure had allowed 200 ms, and `AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn` no longer checks the roster, nor a right date.
+
+The torture ran only as the tests run it. `scripts/demo` and `scripts/test` were not run in a fresh clone.
 
 These leads were not followed:
 
