@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidecast VERSION 0.8.0 LANGUAGES CXX)
+project(tidecast VERSION 0.9.0 LANGUAGES CXX)
 
 include(cmake/Options.cmake)
 include(cmake/Layers.cmake)

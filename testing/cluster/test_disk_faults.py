@@ -190,12 +190,12 @@ def test_a_file_of_a_later_version_stops_the_voter_and_is_left_alone(start_lab, 
     lab.run("kill", 2)
     file = batches(folder)[-1][0] if name == "log-*" else folder / name
     contents = bytearray(file.read_bytes())
-    struct.pack_into("<I", contents, 8, 7)
+    struct.pack_into("<I", contents, 8, 8)
     struct.pack_into("<I", contents, BLOCK - 4, crc32c(contents[:BLOCK - 4]))
     file.write_bytes(contents)
     lab.run("start", 2, check=False)
     eventually(lambda: lab.node(2)["ended"] == "exit 1")
-    assert f"{file.name} has format version 7" in lab.log(2)
+    assert f"{file.name} has format version 8" in lab.log(2)
     assert file.read_bytes() == contents
 
 

@@ -1,4 +1,4 @@
-"""The changelog's upgrade from 0.7.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
+"""The changelog's upgrade from 0.8.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
 from datetime import datetime, timedelta, timezone
@@ -113,13 +113,13 @@ def test_the_way_back_is_a_backup_since_the_older_release_refuses_the_folders(cl
     lab = cluster.lab
     lab.converge(lab.client().call("PUT", "k", "after"))
     tidecast("backup", "--server", lab.address(5), tmp_path / "new.backup")
-    assert "format version 6" in older("inspect", tmp_path / "new.backup", check=False).stderr
+    assert "format version 7" in older("inspect", tmp_path / "new.backup", check=False).stderr
 
     cluster.take_down()
     folders = [Path(cluster.entries[node]["data"]) for node in VOTERS]
     files = {file: file.read_bytes() for file in folders[0].iterdir()}
     cluster.bring_up(OLDER, "--no-wait")
-    eventually(lambda: all("has format version 6" in lab.log(node) for node in VOTERS))
+    eventually(lambda: all("has format version 7" in lab.log(node) for node in VOTERS))
     assert files == {file: file.read_bytes() for file in folders[0].iterdir()}
 
     cluster.lab.down()
@@ -231,7 +231,7 @@ def test_an_archive_goes_on_through_the_upgrade(cluster, tmp_path):
         archiver.reach(last)
     tidecast("restore", backup, "--data", restored, "--log", archive)
     assert state_hash.decode() in tidecast("inspect", restored).stdout
-    assert "format version 6" in older("inspect", archive, check=False).stderr
+    assert "format version 7" in older("inspect", archive, check=False).stderr
 
 
 def test_an_older_local_reader_follows_its_node_or_refuses(cluster):

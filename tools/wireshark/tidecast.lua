@@ -2,7 +2,7 @@
 -- usage: tshark -X lua_script:tidecast.lua -r FILE, or copy it to ~/.local/lib/wireshark/plugins/
 
 local ETHER_TYPE = 0x88b5
-local VERSION = 6
+local VERSION = 7
 local HEADER_BYTES = 50 -- After Ethernet's own 14.
 local TAG_BYTES = 16
 local EVERYONE = 0xffff

@@ -9,7 +9,7 @@ namespace tidecast::transfer {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'X', 'F', 'E', 'R'};
-constexpr std::uint16_t kVersion = 6;
+constexpr std::uint16_t kVersion = 7;
 
 frame::Secret key_of(const frame::Keyring& keys, const Hello& hello) {
   if (hello.magic != kMagic) fail("the peer does not speak Tidecast's catch-up protocol");

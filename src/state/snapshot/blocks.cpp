@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'S', 'N', 'A', 'P'};
 // Later versions only add to what a stream may hold, and end with another hash.
-constexpr std::uint32_t kVersion = 6;
+constexpr std::uint32_t kVersion = 7;
 
 struct StoredPreamble {
   std::array<char, 8> magic = kMagic;
