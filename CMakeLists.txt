@@ -8,7 +8,7 @@ include(cmake/Layers.cmake)
 foreach(layer
     src/base
     src/io/frame src/io/link
-    src/state/table src/state/groups
+    src/state/layouts src/state/table src/state/groups
     src/protocol/log src/state/writes src/io/wal src/state/snapshot src/io/disk src/io/transfer
     src/protocol/repair src/protocol/freshness src/protocol/flow src/protocol/election
     src/protocol/health src/protocol/site src/protocol/replication

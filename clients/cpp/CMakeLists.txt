@@ -19,6 +19,7 @@ file(GLOB sources CONFIGURE_DEPENDS ${root}/clients/cpp/client/*.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(tidecast_library STATIC ${sources}
   ${root}/src/base/address.cpp
+  ${root}/src/base/key_pattern.cpp
   ${root}/src/state/groups/finder.cpp
   ${root}/src/state/groups/members.cpp
   ${root}/src/state/groups/node.cpp
@@ -26,6 +27,8 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/state/groups/pattern.cpp
   ${root}/src/state/groups/reader_find.cpp
   ${root}/src/state/groups/region.cpp
+  ${root}/src/state/layouts/layout.cpp
+  ${root}/src/state/layouts/layouts.cpp
   ${root}/src/state/table/entry_check.cpp
   ${root}/src/state/table/handout.cpp
   ${root}/src/state/table/import_marker.cpp

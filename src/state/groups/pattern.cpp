@@ -9,12 +9,9 @@ namespace {
 constexpr int kNameSizeBits = std::bit_width(kMaxKeyBytes);
 static_assert(Pattern::kMostPatterns << kNameSizeBits <= 1U << 8 * Item::kHeadBytes);
 
-// With its colon. Unless it is the last, it is empty if there is no colon.
-std::string_view take_part(std::string_view& text, bool is_last) {
-  const std::string_view part = text.substr(0, is_last ? text.size() : text.find(':') + 1);
-  text.remove_prefix(part.size());
-  return part;
-}
+using Kind = KeyPattern::Kind;
+using Part = KeyPattern::Part;
+constexpr auto take_part = KeyPattern::take_part;
 
 }  // namespace
 
@@ -25,40 +22,23 @@ void Item::end_name(std::size_t pattern) {
   group_size_ = size_;
 }
 
-Pattern::Pattern(std::string_view text, std::size_t number) : text_(text), number_(number) {
-  if (text.size() > kMostBytes) fail("a pattern may have {} bytes at most", kMostBytes);
+Pattern::Pattern(std::string_view text, std::size_t number) : keys_(text), number_(number) {
   if (number >= kMostPatterns) fail("a node may have {} patterns at most", kMostPatterns);
-  if (std::ranges::any_of(text, [](unsigned char letter) { return letter <= ' '; }))
-    fail("{:?} has a space or a control character", text);
-  const std::size_t count = std::ranges::count(text, ':') + 1;
-  if (count > kMostParts) fail("{:?} has over {} parts", text, kMostParts);
-  for (std::string_view rest = text; parts_.size() < count;) {
-    const std::string_view part = take_part(rest, parts_.size() + 1 == count);
-    const std::string_view word = part.substr(0, part.find(':'));
-    if (word.empty()) fail(R"({:?} has an empty part: write it like "pos:?:*")", text);
-    if (word == "?" || word == "*") {
-      parts_.push_back({word == "?" ? Kind::name : Kind::member});
-    } else if (word.find_first_of("?*") == std::string_view::npos) {
-      parts_.push_back({Kind::literal, std::string(part)});
-    } else {
-      fail(R"(in {:?}, each ? or * must stand alone between colons, as in "pos:?:*")", text);
-    }
-  }
-  if (std::ranges::count(parts_, Kind::member, &Part::kind) == 0)
+  if (std::ranges::count(keys_.parts(), Kind::star, &Part::kind) == 0)
     fail(R"({:?} needs a * for the part in which a group's keys differ, as in "pos:?:*")", text);
 }
 
 bool Pattern::make_item(std::string_view key, Item& item) const {
   if (key.size() > kMaxKeyBytes) return false;
-  std::array<std::string_view, kMostParts> members;
+  std::array<std::string_view, KeyPattern::kMostParts> members;
   std::size_t count = 0;
   item.size_ = Item::kHeadBytes;
-  for (const Part& part : parts_) {
-    const bool is_last = &part == &parts_.back();
+  for (const Part& part : keys_.parts()) {
+    const bool is_last = &part == &keys_.parts().back();
     const std::string_view bytes = take_part(key, is_last);
     if (part.kind == Kind::literal ? bytes != part.literal : bytes.empty() && !is_last) return false;
-    if (part.kind == Kind::name) item.append(bytes);
-    if (part.kind == Kind::member) members[count++] = bytes;
+    if (part.kind == Kind::question_mark) item.append(bytes);
+    if (part.kind == Kind::star) members[count++] = bytes;
   }
   item.end_name(number_);
   for (const std::string_view bytes : std::span(members).first(count)) item.append(bytes);
@@ -66,10 +46,11 @@ bool Pattern::make_item(std::string_view key, Item& item) const {
 }
 
 std::string_view Pattern::make_start(Parts parts, std::string_view cursor, Item& item) const {
-  if (std::ranges::count(parts_, Kind::name, &Part::kind) != std::ssize(parts)) return "wrong_parts";
+  if (std::ranges::count(keys_.parts(), Kind::question_mark, &Part::kind) != std::ssize(parts))
+    return "wrong_parts";
   item.size_ = Item::kHeadBytes;
   for (const std::string_view& part : parts) {
-    const bool is_last = &part == &parts.back() && parts_.back().kind == Kind::name;
+    const bool is_last = &part == &parts.back() && keys_.parts().back().kind == Kind::question_mark;
     if (!is_last && part.find(':') != std::string_view::npos) return "colon_in_part";
     if (item.size_ + part.size() + !is_last > Item::kHeadBytes + kMaxKeyBytes) return "key_too_long";
     item.append(part);
@@ -85,17 +66,17 @@ void Pattern::append_key(std::string_view item, std::string& to) const {
   const std::size_t name_size = load<std::uint16_t>(to_bytes(item).data()) % (1U << kNameSizeBits);
   std::string_view name = item.substr(Item::kHeadBytes, name_size);
   std::string_view members = item.substr(Item::kHeadBytes + name_size + 1);
-  for (const Part& part : parts_) {
+  for (const Part& part : keys_.parts()) {
     to += part.kind == Kind::literal
               ? part.literal
-              : take_part(part.kind == Kind::name ? name : members, &part == &parts_.back());
+              : take_part(part.kind == Kind::question_mark ? name : members, &part == &keys_.parts().back());
   }
 }
 
 std::string Pattern::common_prefix(Parts parts) const {
   std::string prefix;
   auto part = parts.begin();
-  for (const char letter : std::string_view(text_).substr(0, text_.find('*'))) {
+  for (const char letter : std::string_view(text()).substr(0, text().find('*'))) {
     if (letter == '?' && part != parts.end()) {
       prefix += *part++;
     } else {

@@ -3,8 +3,8 @@
 #include <array>
 #include <span>
 #include <string>
-#include <vector>
 
+#include "base/key_pattern.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::groups {
@@ -31,18 +31,16 @@ class Item {
   std::array<char, kMostBytes> bytes_;
 };
 
-// Such as "pos:?:*". Keys are cut at their colons, and those that agree in the `?` parts are one group. A
-// last
-// `?` or `*` takes all the rest of the key.
+// A KeyPattern, such as "pos:?:*", whose keys are one group if they agree in the `?` parts.
 class Pattern {
  public:
-  static constexpr std::size_t kMostBytes = 255, kMostParts = 16, kMostPatterns = 16;
+  static constexpr std::size_t kMostBytes = KeyPattern::kMostBytes, kMostPatterns = 16;
   using Parts = std::span<const std::string_view>;
 
   // `number` tells it from its node's other patterns. Throws an Error that says what is wrong with it.
   explicit Pattern(std::string_view text, std::size_t number = 0);
 
-  const std::string& text() const { return text_; }
+  const std::string& text() const { return keys_.text(); }
   std::size_t number() const { return number_; }
 
   // False if the key does not match.
@@ -56,15 +54,8 @@ class Pattern {
   std::string common_prefix(Parts parts) const;
 
  private:
-  enum class Kind : std::uint8_t { literal, name, member };
-  struct Part {
-    Kind kind;
-    std::string literal;  // With its colon.
-  };
-
-  std::string text_;
+  KeyPattern keys_;
   std::size_t number_;
-  std::vector<Part> parts_;
 };
 
 }  // namespace tidecast::groups

@@ -1,0 +1,2 @@
+find_package(simdjson REQUIRED)
+tidecast_layer(layouts USES base LIBS simdjson::simdjson)

@@ -1,0 +1,114 @@
+#include "layouts/layouts.hpp"
+
+#define XXH_INLINE_ALL
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include "base/error.hpp"
+#include "base/numbers.hpp"
+#include "base/types.hpp"
+
+namespace tidecast::layouts {
+namespace {
+
+constexpr std::string_view kActive = "active", kPending = "pending";
+constexpr std::size_t kWordsOfState = 3;
+
+// Six bits in each byte, so that any client can read the entry as text.
+std::string version_text(std::string_view lines) {
+  constexpr std::string_view kDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+  std::string text;
+  for (std::uint64_t hash = XXH3_64bits(lines.data(), lines.size()); text.size() < sizeof(Version);
+       hash >>= 6)
+    text += kDigits[hash % kDigits.size()];
+  return text + '\n';
+}
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  while (!text.empty()) {
+    pieces.push_back(text.substr(0, text.find(separator)));
+    text.remove_prefix(std::min(pieces.back().size() + 1, text.size()));
+  }
+  return pieces;
+}
+
+[[noreturn]] void fail_foreign() { fail("the key {} holds something other than layouts", kLayoutsKey); }
+
+Layout parse_line(std::string_view line) {
+  const std::vector<std::string_view> words = split(line, ' ');
+  if (words.size() < kWordsOfState) fail_foreign();
+  Layout layout{Words(words).subspan(kWordsOfState)};
+  layout.is_active = words[0] == kActive;
+  layout.since = parse_whole<std::uint64_t>(words[1]).value_or(0);
+  layout.required = parse_whole<std::size_t>(words[2]).value_or(0);
+  if (layout.required == 0 || layout.required > layout.fields().size()) fail_foreign();
+  return layout;
+}
+
+}  // namespace
+
+Layouts::Layouts(std::optional<std::string_view> entry) {
+  if (!entry) return;
+  const std::string_view lines = entry->substr(std::min(sizeof(Version) + 1, entry->size()));
+  if (!entry->starts_with(version_text(lines))) fail_foreign();
+  std::vector<Layout> layouts;
+  for (const std::string_view line : split(lines, '\n')) layouts.push_back(parse_line(line));
+  *this = of(std::move(layouts));
+  if (entry_ != entry) fail_foreign();
+}
+
+Layouts Layouts::of(std::vector<Layout> layouts) {
+  if (layouts.size() > kMostLayouts) fail("a cluster may have {} layouts at most", kMostLayouts);
+  Layouts made;
+  std::string lines;
+  for (std::size_t place = 0; place < layouts.size(); ++place) {
+    const Layout& layout = layouts[place];
+    lines += fmt::format("{} {} {} {}\n", layout.is_active ? kActive : kPending, layout.since,
+                         layout.required, fmt::join(layout.words(), " "));
+    const std::string_view prefix = layout.pattern().prefix();
+    for (std::size_t byte = 0; byte < made.starting_with_.size(); ++byte)
+      if (prefix.empty() || static_cast<unsigned char>(prefix[0]) == byte)
+        made.starting_with_[byte].push_back(place);
+  }
+  made.entry_ = version_text(lines) + lines;
+  if (made.entry_.size() > kMaxValueBytes)
+    fail("the words of all layouts may have {} bytes at most", kMaxValueBytes);
+  made.version_ = version_of(made.entry_);
+  made.layouts_ = std::move(layouts);
+  return made;
+}
+
+const Layout* Layouts::of_pattern(std::string_view pattern) const {
+  const auto found =
+      std::ranges::find_if(layouts_, [&](const Layout& each) { return each.pattern().text() == pattern; });
+  return found == layouts_.end() ? nullptr : &*found;
+}
+
+Layouts Layouts::with(const Layout& layout) const {
+  const KeyPattern& pattern = layout.pattern();
+  if (pattern.matches(kLayoutsKey) || pattern.prefix().starts_with("tidecast:") ||
+      pattern.matches("tidecast:import"))
+    fail("{:?} covers keys that Tidecast keeps for itself, under \"tidecast:\"", pattern.text());
+  std::vector<Layout> layouts = layouts_;
+  const Layout* const same = of_pattern(pattern.text());
+  for (const Layout& other : layouts_) {
+    if (&other != same && other.pattern().overlaps(pattern))
+      fail("{:?} overlaps the layout {:?}, and a key may have only one", pattern.text(),
+           other.pattern().text());
+  }
+  if (same) {
+    layouts[same - layouts_.data()] = layout;
+  } else {
+    layouts.push_back(layout);
+  }
+  return of(std::move(layouts));
+}
+
+Layouts Layouts::without(std::string_view pattern) const {
+  std::vector<Layout> layouts = layouts_;
+  std::erase_if(layouts, [&](const Layout& each) { return each.pattern().text() == pattern; });
+  return of(std::move(layouts));
+}
+
+}  // namespace tidecast::layouts

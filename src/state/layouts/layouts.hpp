@@ -1,0 +1,65 @@
+// All of a cluster's layouts are one ordinary entry. So logs, snapshots, backups and a second site carry
+// them, and they are exact at every number.
+//
+// The entry is text: its version, a newline, and for each layout the line `active|pending since required
+// words`.
+#pragma once
+
+#include "layouts/layout.hpp"
+
+namespace tidecast::layouts {
+
+// In Space::user. Only LAYOUT writes it, and every login may read it.
+constexpr std::string_view kLayoutsKey = "tidecast:layouts";
+
+// The entry's first eight bytes, which are a hash of the rest. With no entry it is `none`.
+enum class Version : std::uint64_t { none };
+
+inline Version version_of(std::optional<std::string_view> entry) {
+  return entry && entry->size() >= sizeof(Version) ? load<Version>(to_bytes(*entry).data()) : Version::none;
+}
+
+// It never changes, so threads may share it.
+class Layouts {
+ public:
+  static constexpr std::size_t kMostLayouts = 256;
+
+  Layouts() = default;
+  // From the entry's value, if there is one. Throws an Error if LAYOUT did not write that.
+  explicit Layouts(std::optional<std::string_view> entry);
+
+  Version version() const { return version_; }
+  // The value to store. Empty if no layout was ever declared.
+  const std::string& entry() const { return entry_; }
+  std::span<const Layout> all() const { return layouts_; }
+
+  // The layout of that key, whether pending or active, or null.
+  const Layout* of_key(std::string_view key) const {
+    if (key.empty()) return first_match(key, starting_with_[0]);
+    return first_match(key, starting_with_[static_cast<unsigned char>(key[0])]);
+  }
+  const Layout* of_pattern(std::string_view pattern) const;
+
+  // These with `layout` added, or in place of the one that has its pattern. Throws an Error if it overlaps
+  // another or one of Tidecast's own keys, or passes a limit.
+  Layouts with(const Layout& layout) const;
+  Layouts without(std::string_view pattern) const;
+
+ private:
+  using Places = std::vector<std::uint8_t>;
+
+  static Layouts of(std::vector<Layout> layouts);
+  const Layout* first_match(std::string_view key, const Places& places) const {
+    for (const std::uint8_t place : places)
+      if (layouts_[place].pattern().matches(key)) return &layouts_[place];
+    return nullptr;
+  }
+
+  std::vector<Layout> layouts_;
+  std::vector<Places> starting_with_ =
+      std::vector<Places>(256);  // For each first byte, those that may match.
+  std::string entry_;
+  Version version_ = Version::none;
+};
+
+}  // namespace tidecast::layouts
