@@ -14,27 +14,28 @@ from pathlib import Path
 
 import pytest
 
-from harness import eventually, run
+from harness import TIDECAST, eventually, run
 from resp_client import int64
 from test_security import SECRETS, SECURED, files, port  # noqa: F401 (fixtures)
 
 ROOT = Path(__file__).parents[2]
 
 
-@pytest.fixture(scope="module")
-def cpp(tmp_path_factory):
-    """Installs the library without the server, and builds copies of its users against that alone."""
-    folder = tmp_path_factory.mktemp("cpp")
-    run("cmake", "-G", "Ninja", "-S", ROOT / "clients/cpp", "-B", folder / "library")
-    run("cmake", "--build", folder / "library", "-j", 4)
-    run("cmake", "--install", folder / "library", "--prefix", folder / "installed")
-    shutil.rmtree(folder / "library")
+def build_users(library, folder, *sources):
+    """Installs the library from its build folder, moves it, and builds copies of its users against that."""
+    run("cmake", "--install", library, "--prefix", folder / "installed")
     (folder / "installed").rename(folder / "moved")
-    for source in (ROOT / "clients/examples", ROOT / "testing/cluster/clients"):
-        copy = shutil.copytree(source, folder / source.name)
+    for source in sources:
+        copy = shutil.copytree(ROOT / source, folder / Path(source).name)
         run("cmake", "-G", "Ninja", "-S", copy, "-B", copy / "build", f"-DCMAKE_PREFIX_PATH={folder}/moved")
         run("cmake", "--build", copy / "build")
     return folder
+
+
+@pytest.fixture(scope="module")
+def cpp(tmp_path_factory):
+    return build_users(TIDECAST.parent / "clients/cpp", tmp_path_factory.mktemp("cpp"),
+                       "clients/examples", "testing/cluster/clients")
 
 
 @pytest.fixture(scope="module")
@@ -79,6 +80,15 @@ def await_requests(lab, name, more, child):
 
     [start] = eventually(lambda: [last()])
     return eventually(lambda: (now := last()) >= start + more and now)
+
+
+def test_the_library_builds_and_installs_without_the_server(lab, tmp_path):
+    run("cmake", "-G", "Ninja", "-S", ROOT / "clients/cpp", "-B", tmp_path / "library",
+        "-DCMAKE_BUILD_TYPE=None")
+    run("cmake", "--build", tmp_path / "library", "-j", 4)
+    build_users(tmp_path / "library", tmp_path, "testing/cluster/clients")
+    shutil.rmtree(tmp_path / "library")
+    assert "audited 5" in run(tmp_path / "clients/build/workload", lab.address(0), "desk", 5, 8, 5).stdout
 
 
 def test_no_write_is_lost_or_doubled_through_kills_handovers_and_a_pause(lab, workload, spawn):
