@@ -240,7 +240,7 @@ FORMAT_3_HASHES = {"0.1": "68c6a9b41426ef1b",
                    "0.4": "0c14c20f667b7b4f"}
 
 
-@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4", "0.5", "0.6", "0.7"])
+@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4", "0.5", "0.6", "0.7", "0.8"])
 def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     """The archives are never regenerated. Each folder has a checkpoint, then a log with every kind of record.
     From 0.2 on, the checkpoint omits the writes made during its scan, which only the log holds."""

@@ -12,7 +12,7 @@ from test_restore import back_up, lose_voters, start_voters
 from write_exports import BOOK
 
 
-@pytest.mark.parametrize("name", ["archived-by-0.4", "written-by-0.5", "written-by-0.6", "written-by-0.7"])
+@pytest.mark.parametrize("name", ["archived-by-0.4", *(f"written-by-0.{minor}" for minor in (5, 6, 7, 8))])
 def test_a_backup_and_an_archive_of_a_release_give_its_last_state(lab, tmp_path, name):
     """The archive holds every kind of record, and a power cut."""
     shutil.unpack_archive(Path(__file__).parent / "data" / f"{name}.tar.gz", tmp_path)
@@ -40,7 +40,7 @@ def test_the_exports_of_each_release_import_whole(lab, tmp_path):
     oldest.write_bytes(oldest.read_bytes().replace(b"\nkey,value", b"\nkey,'value"))  # As the manual says.
 
     files = sorted(tmp_path.glob("exports/*/book.*"))
-    assert len(files) == 10
+    assert len(files) == 12
     for file in files:
         lab.client().pipeline(("REMOVE", key) for key in BOOK)
         rows = ["--rows", len(BOOK)] if file.parent == oldest.parent else []
