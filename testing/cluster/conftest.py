@@ -19,6 +19,7 @@ def pytest_collection_modifyitems(items):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "main_thread: the test sets a signal handler")
+    config.addinivalue_line("markers", "timed: the test judges the machine's speed, so it needs quiet cores")
 
 
 @pytest.hookimpl(tryfirst=True)

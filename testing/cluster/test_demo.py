@@ -31,7 +31,8 @@ def assert_nothing_is_left(folder):
     assert subprocess.run(["pgrep", "-f", f"{folder}/tidecast-demo"]).returncode == 1
 
 
-@pytest.mark.parametrize("options", [[], ["--strict"]], ids=["relaxed", "strict"])
+@pytest.mark.parametrize("options", [pytest.param([], id="relaxed"),
+                                     pytest.param(["--strict"], id="strict", marks=pytest.mark.timed)])
 def test_it_tells_the_story_on_one_screen(tmp_path, capfd, options):
     with start(tmp_path, *options) as demo:
         lines = demo.stdout.read().splitlines()

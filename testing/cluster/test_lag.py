@@ -1,6 +1,8 @@
-"""The lag that replicas prove for themselves, and the benchmark's verdict. These delay frames by far more
-than a busy machine does, and assert no speed."""
+"""The lag that replicas prove for themselves, and the benchmark's verdict. Those that are timed need
+the machine to add less lag than half of the delay that they stage."""
 import json
+
+import pytest
 
 from cluster import STEADY
 from deployed import Deployed
@@ -25,6 +27,7 @@ def assert_only_6_is_late(lags):
     assert DELAY_US <= lags[6]["at_most_us"]["p50"] < 2 * DELAY_US
 
 
+@pytest.mark.timed
 def test_the_bounds_hold_what_the_observer_sees(lab):
     lab.run("fault", "--to", 6, "--delay", f"{DELAY_US}us")
     report = json.loads(tidecast("bench", "--dir", lab.dir, *LOAD, "--json").stdout)
@@ -38,6 +41,7 @@ def test_the_bounds_hold_what_the_observer_sees(lab):
         assert metrics[name + "_count"] - metrics[name + '_bucket{le="0.016"}'] >= lags[6]["writes"] > 0
 
 
+@pytest.mark.timed
 def test_clocks_that_differ_by_a_second_and_drift_change_nothing(start_lab):
     lab = start_lab(6, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"})
     lab.run("clock", "5,6", "--hold", "1s")

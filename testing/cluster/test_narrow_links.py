@@ -42,6 +42,7 @@ def write(cluster, bytes_per_second, stop):
         drainer.join()
 
 
+@pytest.mark.timed
 @NEEDS_ROOT
 @pytest.mark.parametrize("offered, pause, ring, seconds, least_written", [
     pytest.param(OVERLOAD, "2s", "32MiB", 7, 3e6, id="overload"),
