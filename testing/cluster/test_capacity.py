@@ -108,7 +108,7 @@ def test_it_rises_without_a_node_only_if_the_operator_names_it(start_lab):
     assert lab.info(0)["memory_capacity"] == 4 * MIB
 
     lab.may_fail.add(5)
-    eventually(lambda: raise_capacity(lab, "--without", "5,6", "16MiB").returncode == 0)
+    eventually(lambda: raise_capacity(lab, "--without", "5", "--without", "6", "16MiB").returncode == 0)
     await_refusal(lab, 5, 16 * MIB)
     assert raise_capacity(lab, "16MiB").returncode == 0, "it may be asked for again"
 

@@ -43,6 +43,16 @@ def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
     assert "value_int64" not in changes(*server, "--from", 2, "--key", "digits")[0]["changes"][0]
 
 
+def test_keys_and_prefixes_add_up(lab):
+    call = lab.client().call
+    keys = ("limit:7", "position:7:ES", "order:7", "other")
+    limit, position, order, _ = (call("PUT", key, "v") for key in keys)
+    server = ("--server", lab.address(5), "--from", 1)
+    assert numbers(*server, "--key", "limit:7", "--prefix", "position:7:") == [limit, position]
+    assert numbers(*server, "--prefix", "order:", "--prefix", "position:") == [position, order]
+    assert numbers(*server, "--prefix", "limit:", "--key", "limit:7", "--key", "order:7") == [limit, order]
+
+
 def test_whole_values_are_shown_after_the_capacity_has_risen(start_lab, tmp_path):
     lab = start_lab(5, memory="2MiB", settings={"storage.retain_log": "64MiB"})
     server = ("--server", lab.address(5))

@@ -81,9 +81,45 @@ def test_an_outage_at_the_report_misleads_no_later_run(lab, tmp_path, spawn, sto
     assert (again.returncode, value_of(lab, "account:1")) in [(3, b"traded"), (0, b"v1")]
 
 
-def test_the_marker_keeps_the_form_that_older_releases_need_and_no_other_is_overrun(lab):
+@pytest.mark.parametrize("run", ["0000000a", "0000000b"])
+def test_restart_does_not_guess_how_an_earlier_release_began_its_import(lab, run):
+    refusal(lab, *PIPED, input="".join(ROWS[:2]))
+    older = re.sub(rb"run=\w+", b"run=" + run.encode(), value_of(lab, MARKER).removesuffix(b" restart=no"))
+    client = lab.client()
+    lab.converge(client.call(*client.once(f"import-{run}", 1), "PUT", MARKER, older, "PUT", "exposure", 900))
+    assert f"--replace {run}" in refusal(lab, *PIPED, "--restart", input="".join(ROWS))
+    assert "cut short" in refusal(lab, *PIPED, input="".join(ROWS[:3]))
+    advised = re.search(r"--replace \w+", refusal(lab, *PIPED, "--restart", input="".join(ROWS)))[0].split()
+    assert [value_of(lab, key) for key in ("exposure", "b")] == [b"900", b"2"]
+    assert "Resumed" not in on(lab, *PIPED, *advised, input="".join(ROWS)).stdout
+    assert value_of(lab, "exposure") == b"0"
+
+
+def forget_the_run(lab):
+    name = b"import-" + re.search(rb"run=(\w+)", value_of(lab, MARKER))[1]
+    lab.converge(lab.client().call("WRITE", "FORGET", name))
+
+
+def test_an_import_whose_receipts_were_forgotten_is_not_resumed(lab):
+    refusal(lab, *PIPED, input="".join(ROWS[:2]))
+    forget_the_run(lab)
+    assert "its name was forgotten" in refusal(lab, *PIPED, input="".join(ROWS))
+    assert "Imported 4 rows" in on(lab, *PIPED, "--restart", input="".join(ROWS)).stdout
+
+
+def test_a_forgotten_name_does_not_pass_for_a_report(lab):
+    on(lab, *PIPED, input="".join(ROWS))
+    cluster = rb"\g<0> cluster=" + str(lab.info(5)["cluster_id"]).encode()
+    unreported = re.sub(rb"digest=\w+", cluster, value_of(lab, MARKER))
+    lab.converge(lab.client().call("WRITE", "PUT", MARKER, unreported, "PUT", "exposure", 900))
+    assert "No row was put" in on(lab, *PIPED, input="".join(ROWS)).stdout
+    assert value_of(lab, "exposure") == b"900"
+
+
+def test_a_marker_of_a_later_release_is_not_overrun(lab):
     refusal(lab, *PIPED, "--restart", input="".join(ROWS[:2]))
-    assert re.fullmatch(rb"loading run=\w{8} rows=1 digest=\w{16} expected=4", value_of(lab, MARKER))
+    assert re.fullmatch(rb"loading run=\w{8} rows=1 digest=\w{16} expected=4 restart=yes",
+                        value_of(lab, MARKER))
     lab.converge(lab.client().call("PUT", MARKER, value_of(lab, MARKER) + b" later=1"))
     assert "the release that began it" in refusal(lab, *PIPED, input="".join(ROWS))
 

@@ -8,6 +8,7 @@ from test_sites import PROMOTE, await_closed, put_at_both, refusal, site, start_
 pytestmark = NEEDS_ROOT
 
 MARKS = {"resent_as", "maybe_resent_as", "unchecked"}
+LOST = ("lost", "--json", "--library-name", "*")
 
 
 def marks(listing):
@@ -38,7 +39,7 @@ def test_a_write_that_was_sent_again_is_not_listed_as_simply_lost(start_sites): 
     link("heal")
     await_closed(old, "yielded")
 
-    assert marks(site(old, "lost", "--json", "--promoted", new.address(0))) == expected
+    assert marks(site(old, *LOST, "--promoted", new.address(0))) == expected
     assert marks(site(old, "lost", "--json")) == {name: {"unchecked": True} for name in names}
     assert "has no promotion" in refusal(old, "lost", "--promoted", old.address(0))
 
@@ -46,7 +47,7 @@ def test_a_write_that_was_sent_again_is_not_listed_as_simply_lost(start_sites): 
     promoted = new.node(new.primary())["data"]
     for lab in (old, new):
         lab.run("kill", "all")
-    offline = tidecast("site", "lost", "--json", "--kept", kept, *survivors, "--promoted-log", promoted)
+    offline = tidecast("site", *LOST, "--kept", kept, *survivors, "--promoted-log", promoted)
     assert marks(offline) == {name: mark or {"unchecked": True} for name, mark in expected.items()}
 
 
@@ -70,7 +71,7 @@ def test_an_archive_that_is_behind_hides_no_resend(start_sites, tmp_path):  # no
     link("heal")
     await_closed(old, "yielded")
 
-    lost, unchecked = ("lost", "--json", "--promoted-log", archive), {"unchecked": True}
+    lost, unchecked = (*LOST, "--promoted-log", archive), {"unchecked": True}
     alone = site(old, *lost)
     assert marks(alone) == {"gone": unchecked, "early": early, "late": unchecked}
     assert "ends at write" in alone.stderr
@@ -96,6 +97,31 @@ def test_a_write_that_was_sent_again_under_another_number_is_marked(start_sites)
     link("heal")
     await_closed(old, "yielded")
 
-    lines = map(json.loads, site(old, "lost", "--json", "--promoted", new.address(0)).stdout.splitlines())
+    lines = map(json.loads, site(old, *LOST, "--promoted", new.address(0)).stdout.splitlines())
     found = {line["seq"]: {mark: line[mark] for mark in MARKS & line.keys()} for line in lines}
     assert [found[number] for number in lost] == [{"resent_as": first}, {}, {}, {"maybe_resent_as": behind}]
+
+
+def test_a_new_write_that_takes_a_lost_ones_number_does_not_pass_for_its_resend(start_sites):  # noqa: F811
+    old, new, link = start_sites()
+
+    def fill(lab, name):
+        request = eventually(lambda: lab.client().call("LASTONCE", name) + 1)
+        return eventually(lambda: lab.client().call("WRITE", "ONCE", name, request, "CLAIM", claims[name],
+                                                    "PUT", "fill", 100))
+
+    claims = {name: old.client().call("CLAIM", name, 0, 7) for name in ("own", "desk-1", "gateway")}
+    put_at_both(old, "k")
+    link("cut")
+    for name in claims:
+        fill(old, name)
+    site(new, *PROMOTE)
+    later = {name: fill(new, name) for name in claims}
+    link("heal")
+    await_closed(old, "yielded")
+
+    lost = ("lost", "--json", "--promoted", new.address(0))
+    in_doubt = {name: {"maybe_resent_as": number} for name, number in later.items()}
+    assert marks(site(old, *lost)) == in_doubt
+    assert marks(site(old, *lost, "--library-name", "desk-*", "--library-name", "gateway")) == {
+        **in_doubt, **{name: {"resent_as": later[name]} for name in ("desk-1", "gateway")}}

@@ -1,6 +1,7 @@
 // Log records as `tidecast changes` prints them: one line for each write.
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <string>
 
@@ -10,13 +11,15 @@
 
 namespace tidecast::bulk {
 
+// The keys that are named, and those under any of the prefixes. With neither, every key.
 struct KeyFilter {
-  std::string prefix;
-  std::set<std::string, std::less<>> keys;  // If there are any, only these.
+  std::vector<std::string> prefixes;
+  std::set<std::string, std::less<>> keys;
 
-  bool is_open() const { return prefix.empty() && keys.empty(); }
+  bool is_open() const { return prefixes.empty() && keys.empty(); }
   bool admits(std::string_view key) const {
-    return key.starts_with(prefix) && (keys.empty() || keys.contains(key));
+    return is_open() || keys.contains(key) ||
+           std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
   }
 };
 

@@ -22,6 +22,8 @@ constexpr std::size_t kBatchBytes = 32 * 1024;
 constexpr std::size_t kMostPendingBatches = 256;
 constexpr auto kTimeout = 30s;
 
+using Begun = Marker::Begun;
+
 std::string id_of(std::uint32_t run) { return fmt::format("{:08x}", run); }
 std::string name_of(std::uint32_t run) { return "import-" + id_of(run); }
 
@@ -91,15 +93,15 @@ class Importer {
     cluster_ = ask([](client::Connection& primary) {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
-    const bool resumes = earlier && !replaces(*earlier) && !has_reported(*earlier);
+    const bool resumes = earlier && !has_reported(*earlier) && !replaces(*earlier);
     if (resumes) {
       require_no_hole(*earlier);
       skip_loaded(*earlier, first);
     }
     const std::uint64_t resumed_after = marker_.rows;
     if (earlier) earlier_run_ = earlier->run;
-    const bool restart = resumes ? earlier->began_with_restart() : options_.restart;
-    marker_.run = unpredictable<std::uint32_t>() << 1 | std::uint32_t{restart};
+    marker_.begun = resumes ? earlier->begun : options_.restart ? Begun::with_restart : Begun::plainly;
+    marker_.run = unpredictable<std::uint32_t>();
     client_ = client_for(nodes_, options_, marker_.run);
     finish_from(first);
 
@@ -123,15 +125,25 @@ class Importer {
 
   // Never if that import may have come from this very command.
   bool replaces(const Marker& earlier) const {
-    return options_.replaces == id_of(earlier.run) || (options_.restart && !earlier.began_with_restart());
+    if (options_.replaces == id_of(earlier.run)) return true;
+    if (options_.restart && earlier.begun == Begun::unknown) {
+      fail(
+          "an earlier release began the last import, and did not record whether this same command did. To "
+          "resume it, leave out --restart. To load {} from its first row, over any later writes to its keys, "
+          "give {}",
+          reader_.lines().name(), option_to_replace(earlier));
+    }
+    return options_.restart && earlier.begun == Begun::plainly;
   }
 
   static std::string option_to_replace(const Marker& earlier) {
-    return earlier.began_with_restart() ? "--replace " + id_of(earlier.run) : "--restart";
+    return earlier.begun == Begun::plainly ? "--restart" : "--replace " + id_of(earlier.run);
   }
 
   // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
+  // Others can forget the name too. Release 0.7.0 left the cluster in the marker for good.
   bool has_reported(const Marker& earlier) {
+    if (earlier.cluster && earlier.begun != Begun::unknown) return false;
     return earlier.done && ask([&](client::Connection& primary) {
              return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
            });
@@ -141,8 +153,10 @@ class Importer {
   // it. Its run may have ended before it learnt that.
   void require_no_hole(const Marker& earlier) const {
     const std::string name = name_of(earlier.run);
-    const bool has_hole = ask([&](client::Connection& primary) {
+    const std::string_view doubt = ask([&](client::Connection& primary) -> std::string_view {
       const std::uint64_t last = primary.call({"LASTONCE", name}).number();
+      if (last == 0 && !earlier.done)
+        return "its name was forgotten, and only that name's receipts showed that none of its rows was lost";
       const std::uint64_t first = last - std::min(last, kMostPendingBatches + 1) + 1;
       for (std::uint64_t request = first; request <= last; ++request)
         primary.queue({"RECEIPT", name, std::to_string(request)});
@@ -154,13 +168,13 @@ class Importer {
         has_passed_it |= has_dropped && !receipt.is_error();
         has_dropped |= receipt.is_error("GUARD") && receipt.word(2) == "dropped";
       }
-      return has_passed_it;
+      return has_passed_it ? "a primary with damaged memory has lost some of its rows" : "";
     });
-    if (!has_hole) return;
+    if (doubt.empty()) return;
     fail(
-        "the unfinished import cannot be resumed, since a primary with damaged memory has lost some of its "
-        "rows. To load {} from its first row, over any later writes to its keys, give {}",
-        reader_.lines().name(), option_to_replace(earlier));
+        "the unfinished import cannot be resumed, since {}. To load {} from its first row, over any later "
+        "writes to its keys, give {}",
+        doubt, reader_.lines().name(), option_to_replace(earlier));
   }
 
   void mark_done() {

@@ -17,14 +17,15 @@ struct Marker {
   static constexpr std::uint32_t kRunOffset = 12;
 
   bool done = false;
-  std::uint32_t run = 0;  // The process that may write the next rows. Random, but for its lowest bit.
+  std::uint32_t run = 0;  // The process that may write the next rows. Random.
   std::uint64_t rows = 0;
   std::uint64_t digest = 0;  // Of those rows, in order.
   ClusterId cluster;  // From when it becomes done there until its run begins to report. Otherwise zero.
   std::uint64_t expected =
       0;  // The rows that it needs to be done. Zero from then, and from earlier releases.
+  // Kept through every resume. The markers of 0.8.0 and earlier do not say.
+  enum class Begun { unknown, plainly, with_restart } begun{};
 
-  bool began_with_restart() const { return run % 2 == 1; }
   void count(const Row& row);
   std::string encode() const;
   // Empty if something else wrote the key.

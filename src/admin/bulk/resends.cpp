@@ -1,5 +1,6 @@
 #include "bulk/resends.hpp"
 
+#include "base/grant.hpp"
 #include "base/say.hpp"
 #include "bulk/log_tail.hpp"
 #include "disk/stored_log.hpp"
@@ -64,7 +65,8 @@ bool is_promotion(const log::Record& record, Sequence kept) {
 
 }  // namespace
 
-Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept) {
+Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept,
+                 std::span<const std::string> library_names) {
   struct Original {
     Sequence sequence;
     bool has_name_passed;
@@ -101,9 +103,8 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
       bool is_resend = false;
       for (auto [each, end] = originals.equal_range(request_of(*write.once)); each != end; ++each) {
         if (!each->second.body_hash.matches(write.once->body_hash)) continue;
-        // A client that has resumed uses the same numbers again, perhaps for another write that looks the
-        // same.
-        const bool is_sure = !each->second.has_name_passed && !after.has_passed(write.once->client);
+        const bool is_sure = grants_one(library_names, write.once->client) && !each->second.has_name_passed &&
+                             !after.has_passed(write.once->client);
         marks_.emplace(each->second.sequence,
                        Mark{is_sure ? "resent_as" : "maybe_resent_as", write.sequence});
         is_resend |= is_sure;

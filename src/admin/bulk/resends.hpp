@@ -12,7 +12,12 @@ class Resends {
  public:
   // Reads both logs after write `kept`, from the options' `log` and then their `servers`. Throws unless the
   // second has the promotion. Only its servers can show that a write was not sent again.
-  Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept);
+  //
+  // A client that resumes after a loss may give a lost write's number to another one with the same clauses,
+  // and no log tells that from a resend. So a resend is sure only for `library_names`, which are grants of
+  // the names whose clients take a new claim first.
+  Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept,
+          std::span<const std::string> library_names);
 
   // For a write of the old site.
   std::optional<Mark> mark(Sequence write) const;

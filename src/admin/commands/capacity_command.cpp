@@ -10,7 +10,7 @@ const Command kCapacity("capacity", "Raise the capacity for good, if every node 
   CLI::Option* size = app.add_option("size", "The new capacity, like 26GB")->type_name("SIZE")->required();
   CLI::Option* without =
       app.add_option("--without", "Go on though these are too small or unheard. Those too small exit");
-  without->type_name("NODE,...");
+  without->type_name("NODE,...")->join(',');
   app.callback([=] {
     const std::string bytes = std::to_string(parse_size(size->as<std::string>()));
     client::Connection primary = server.connect_to_primary();

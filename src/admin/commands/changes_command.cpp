@@ -24,10 +24,12 @@ const Command kChanges("changes", "Print the ordered record of writes", [](CLI::
   auto* from_time =
       app.add_option("--from-time", "The first moment, like 2027-01-05T09:30:00.25Z")->type_name("TIME");
   auto* until_time = app.add_option("--until-time", "The last moment")->type_name("TIME")->excludes(until);
-  app.add_option("--key", options->filter.keys, "Print only changes to this key. It may be repeated")
+  app.add_option("--key", options->filter.keys, "Print the changes to this key. Keys and prefixes add up")
       ->type_name("KEY")
       ->allow_extra_args(false);
-  app.add_option("--prefix", options->filter.prefix, "Print only changes to keys that start with this");
+  app.add_option("--prefix", options->filter.prefixes, "Print the changes to keys that start with this")
+      ->type_name("PREFIX")
+      ->allow_extra_args(false);
   app.add_flag("--follow", options->follow, "Go on printing new writes")->excludes(log);
   app.add_flag("--uncommitted", options->shows_uncommitted,
                "Also print a folder's last writes, which may never have taken effect")

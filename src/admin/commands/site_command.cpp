@@ -203,10 +203,11 @@ bulk::ChangesOptions lost_in_folders(const CLI::Option& survivors, Sequence kept
 }
 
 // No write that its client may have sent again is listed as if it were known to be lost.
-void list_lost(bulk::ChangesOptions lost, const bulk::ChangesOptions& promoted) {
+void list_lost(bulk::ChangesOptions lost, const bulk::ChangesOptions& promoted,
+               std::span<const std::string> library_names) {
   std::optional<bulk::Resends> resends;
   if (!promoted.servers.empty() || !promoted.log.empty())
-    resends.emplace(lost, promoted, lost.from.value() - 1);
+    resends.emplace(lost, promoted, lost.from.value() - 1, library_names);
   std::size_t marked = 0;
   lost.marker = [&](const writes::Write& write) -> std::optional<bulk::Mark> {
     if (!write.once) return std::nullopt;
@@ -310,13 +311,19 @@ void set_up_lost(CLI::App& app) {
   app.add_option("--promoted-log", promoted->log,
                  "That site's archive, for the part of its log that its nodes no longer have")
       ->type_name("DIR");
+  const CLI::Option* library_names =
+      app.add_option(
+             "--library-name",
+             "State that only Tidecast's libraries write under this name, like desk-*. It may be repeated")
+          ->type_name("NAME")
+          ->take_all();
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.
     bulk::ChangesOptions lost =
         *survivors ? lost_in_folders(*survivors, {whole_number(*kept)}) : lost_at_site(server);
     lost.as_json = !json->empty();
     promoted->access = server.access();
-    list_lost(std::move(lost), *promoted);
+    list_lost(std::move(lost), *promoted, library_names->results());
   });
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/books.hpp"
 #include "base/error.hpp"
 #include "site/liaison.hpp"
 #include "table/spans.hpp"
@@ -306,6 +307,17 @@ TEST(Promotion, LandsPastEveryNumberThatAnotherSiteMayUse) {
   EXPECT_EQ(jumps(1s), 6U);
   end.sequence = Sequence{kMaxSequence} - 6 * kJump;
   EXPECT_THROW(jumps(1s), Error);
+}
+
+TEST(Promotion, SoManyTakeTheFirstBookToNumbersThatNeedTheirBook) {
+  const auto promotions = [](Duration age) {
+    int count = 0;
+    for (log::Point end{.site = pair_of(false)}; !needs_book(end.sequence.value); ++count)
+      end.sequence = end.sequence + promoted(end, age / 1ns).numbers;
+    return count;
+  };
+  EXPECT_EQ(promotions(1s), 512);
+  EXPECT_EQ(promotions(std::chrono::weeks(7)), 8);
 }
 
 }  // namespace
