@@ -134,10 +134,10 @@ class Lab:
         primaries = eventually(lambda: [node for node in self.status()["nodes"] if node["role"] == "primary"])
         return max(primaries, key=lambda node: node["epoch"])["node"]
 
-    def client(self, number=None, patience=None):
+    def client(self, number=None, patience=None, raw=True):
         """A new connection to a node, or to the primary. Its reads wait `patience` seconds, if given."""
         node = self.node(self.primary() if number is None else number)
-        client = Client(node["port"], node["host"])
+        client = Client(node["port"], node["host"], raw=raw)
         self._clients.append(client)
         if patience is not None:
             client.call("PATIENCE", int(patience * 1e6))

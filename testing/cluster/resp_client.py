@@ -21,7 +21,11 @@ def int64(*numbers):
 
 
 class Client:
-    def __init__(self, port, host="127.0.0.1", timeout=30, tls=None):
+    """Unless `raw` is false, CLIENT RAW goes ahead of its first command, so that values come as stored."""
+    _asks_for_raw = _awaits_raw = False
+
+    def __init__(self, port, host="127.0.0.1", timeout=30, tls=None, raw=True):
+        self._asks_for_raw = raw
         self.socket = socket.create_connection((host, port), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:
@@ -39,13 +43,24 @@ class Client:
         self.socket.close()
 
     def send(self, *words):
-        self.socket.sendall(encode(*words))
+        self.send_encoded(encode(*words))
+
+    def send_encoded(self, commands):
+        if self._asks_for_raw:
+            self._asks_for_raw, self._awaits_raw = False, True
+            commands = encode("CLIENT", "RAW") + commands
+        self.socket.sendall(commands)
 
     def receive(self):
         """The next reply. An error is returned as a ReplyError, not raised."""
         line = self._replies.readline()
         if not line.endswith(b"\r\n"):
             raise ConnectionError("the node closed the connection")
+        if self._awaits_raw:
+            self._awaits_raw = False
+            # Releases before 0.9.0 refuse the command. Any other error is the node's last word.
+            if line.startswith((b"+OK", b"-NOAUTH", b"-NOPERM", b"-ERR unknown subcommand")):
+                return self.receive()
         kind, text = line[:1], line[1:-2]
         if kind == b"+":
             return text.decode()
@@ -78,7 +93,7 @@ class Client:
         commands, replies = list(commands), []
         for start in range(0, len(commands), depth):
             batch = commands[start:start + depth]
-            self.socket.sendall(b"".join(encode(*command) for command in batch))
+            self.send_encoded(b"".join(encode(*command) for command in batch))
             replies += [self.receive() for _ in batch]
         return replies
 

@@ -345,6 +345,7 @@ def test_mirrors_without_passwords_leave_an_operator_an_export(start_lab):
 
     def is_busy():
         mirror = stack.enter_context(lab.client(5))
+        mirror.call("PING")
         mirror.send("EXPORT", "large:")
         return mirror.socket.recv(9) == b"-ERR busy"
 

@@ -166,6 +166,7 @@ def test_changes_looks_past_a_recovery_beside_other_readers(start_lab, tmp_path)
         for voter in range(5):
             for _ in range(16):
                 stream = streams.enter_context(cluster.client(voter))
+                stream.call("PING")
                 stream.send("CHANGES", "NOW", "RAW")
                 stream.send("CHANGES", "NEXT", "RAW", "WAIT", 60000)
                 assert not stream.socket.recv(1).startswith(b"-")

@@ -39,7 +39,7 @@ def test_a_client_that_decodes_values_as_text_gets_no_wrong_integer(lab):
 
 
 def test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them(start_lab):
-    client = start_lab(4, settings={"find.patterns": '["p:?:*"]'}).client(patience=10)
+    client = start_lab(4, settings={"find.patterns": '["p:?:*"]'}).client(patience=10, raw=False)
     cursor = client.call("CHANGES", "NOW")[0]
     client.call("WRITE", "PUT", b"p:1:\xff", "text", "PUTINT", "p:2:a", 250, "PUT", "text", "€" * 80_000,
                 *(word for key in "abc" for word in ("PUT", f"p:3:{key}", bytes(250_000) + b"\xff")))

@@ -46,6 +46,8 @@ Connection::Connection(const Server& server, const Access& access, Duration time
   }
   set_timeout(timeout);
   if (access.tls) start_tls(server, access.tls.get());
+  if (const Reply raw = call({"CLIENT", "RAW"}); raw.type == '-')
+    throw ConnectionLost(server.name + " refused the connection: " + raw.describe());
   if (access.password.empty()) return;
   const Reply reply = call({"AUTH", access.user, access.password});
   if (reply.type == '-') throw ConnectionLost(server.name + " refused the password: " + reply.describe());

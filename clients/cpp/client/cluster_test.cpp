@@ -52,7 +52,7 @@ TEST(Cluster, ALoginThatOutlastsItsTryKeepsItsPlace) {
   Dialer dialer({server}, {.password = "right"});
   for (int tries = 0; tries < 2; ++tries) EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost);
   const Fd first(accept(listener.get(), nullptr, nullptr));
-  ASSERT_EQ(send(first.get(), "+OK\r\n", 5, MSG_NOSIGNAL), 5);
+  ASSERT_EQ(send(first.get(), "+OK\r\n+OK\r\n", 10, MSG_NOSIGNAL), 10);
   EXPECT_EQ(local_address(dialer.open(server, 20ms).fd()), remote_address(first.get()));
 }
 
@@ -62,7 +62,7 @@ TEST(Cluster, AKeptLoginEndsWithItsNode) {
   Dialer dialer({server}, {.password = "right"});
   EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost);
   const Fd first(accept(listener.get(), nullptr, nullptr));
-  ASSERT_EQ(send(first.get(), "+OK\r\n", 5, MSG_NOSIGNAL), 5);
+  ASSERT_EQ(send(first.get(), "+OK\r\n+OK\r\n", 10, MSG_NOSIGNAL), 10);
   shutdown(first.get(), SHUT_WR);
   EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost) << "nobody answers its new login";
 }
@@ -179,7 +179,7 @@ TEST(Cluster, ALongSearchGoesOnCallingAVoterThatAnswered) {
   std::atomic<int> calls = 0;  // Beyond those of its visits.
   ScriptedNode voter({}, "role:standby\r\nprimary:" + local_address(silent.get()).to_string());
   voter.override_with([&](const Reply& command) {
-    calls += command.items[0] == "INFO" ? 1 : -1;
+    if (command.items[0] != "CLIENT") calls += command.items[0] == "INFO" ? 1 : -1;
     return std::nullopt;
   });
   Cluster cluster({voter.server()}, {}, 300ms);

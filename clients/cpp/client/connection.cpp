@@ -27,11 +27,18 @@ void reject_error(const Reply& reply) {
   throw Rejected(std::string(reply.text));
 }
 
+// Of the reply to CLIENT RAW. A node that is older than that command gives nothing but stored bytes.
+bool gives_raw(const Reply& reply) {
+  return !reply.is_error() || reply.is_error("NOAUTH") || reply.is_error("NOPERM") ||
+         reply.text.starts_with("ERR unknown subcommand");
+}
+
 }  // namespace
 
 Connection::Connection(std::string server, const Access& access, Duration timeout)
     : channel_(std::move(server), access.tls_ca, timeout, access.certified_as, access.address),
       timeout_(timeout) {
+  queue({"CLIENT", "RAW"});
   if (!access.password.empty()) log_in(access);
 }
 
@@ -147,10 +154,23 @@ std::vector<Fields> to_nodes(const Reply& reply) {
   return nodes;
 }
 
+Channel Connection::release() && {
+  if (std::exchange(awaits_raw_, false)) {
+    if (const Reply& reply = receive(); !gives_raw(reply)) reject_error(reply);
+  }
+  return std::move(channel_);
+}
+
 const Reply* Connection::take_parsed() {
   const std::string_view unparsed(input_.data() + parsed_, filled_ - parsed_);
   const std::size_t size = parse_reply(unparsed, reply_);
   if (size == 0) return nullptr;
+  if (awaits_raw_ && !reply_.is_farewell()) [[unlikely]] {
+    if (!gives_raw(reply_)) throw Rejected(std::string(reply_.text));
+    awaits_raw_ = false;
+    parsed_ += size;
+    return take_parsed();
+  }
   if (tags_) {
     const Tag tag(tags_->to_take);
     const std::string_view next = unparsed.substr(size, tag.encoded().size());

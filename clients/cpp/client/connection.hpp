@@ -60,7 +60,8 @@ class Connection {
  public:
   using Words = std::initializer_list<std::string_view>;
 
-  // Connects to "host:port" and logs in.
+  // Connects to "host:port" and logs in. CLIENT RAW goes ahead of the first command, so values come as
+  // stored.
   Connection(std::string server, const Access& access, Duration timeout = 10s);
   // For a connection that was made without a password.
   void log_in(const Access& access);
@@ -114,7 +115,7 @@ class Connection {
   Duration round_trip() const { return round_trip_; }
 
   // The logged-in stream, for a caller with buffers of its own. Nothing may be queued or unanswered.
-  Channel release() && { return std::move(channel_); }
+  Channel release() &&;
 
  private:
   struct Tags {
@@ -133,6 +134,7 @@ class Connection {
   std::vector<char> input_;
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
+  bool awaits_raw_ = true;  // The reply to CLIENT RAW, which no caller sees.
   std::optional<Tags> tags_;
   Reply reply_;
   Identity identity_;

@@ -70,6 +70,7 @@ void Session::set_name(std::string_view name) {
   if (name.size() > kMaxNameBytes) fail("ERR a connection's name is limited to {} bytes", kMaxNameBytes);
   name_ = name;
   habits_ = librarys_habits_.unless_disowned_in(name_);
+  habits_.decodes &= !asked_for_raw_;
 }
 
 Wait Session::auth(Words words) {
@@ -117,10 +118,16 @@ Wait Session::client(Words words) {
   if (is(words[1], "SETINFO") && words.size() == 4) {
     if (is(words[2], "LIB-NAME")) librarys_habits_ = Habits::of_library(words[3]);
     habits_ = librarys_habits_.unless_disowned_in(name_);
+    habits_.decodes &= !asked_for_raw_;
     return reply_ok();
   }
   if (is(words[1], "SETNAME") && words.size() == 3) {
     set_name(words[2]);
+    return reply_ok();
+  }
+  if (is(words[1], "RAW") && words.size() == 2) {
+    asked_for_raw_ = true;
+    habits_.decodes = false;
     return reply_ok();
   }
   if (is(words[1], "GUARDSEQ") && words.size() == 2) {
@@ -136,7 +143,7 @@ Wait Session::client(Words words) {
     out.array(scope_.writable.size());
     for (const std::string& prefix : scope_.writable) out.bulk(prefix);
   } else {
-    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, GUARDSEQ or WRITABLE",
+    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, RAW, GUARDSEQ or WRITABLE",
          quote(words[1]));
   }
   return Wait::nothing;

@@ -165,11 +165,11 @@ Wait Session::dispatch(Words words) {
     if (is(words[0], "POST") || is(words[0], "HOST:")) quitting_ = true;
     reject_unknown(words[0]);
   }
-  // A library may name itself before its login, and ignores a refusal. The name only takes rights away.
-  const auto names_library = [&] {
-    return words.size() == 4 && is(words[0], "CLIENT") && is(words[1], "SETINFO");
+  // A library may say what it is before its login. That gives it no rights.
+  const auto describes_library = [&] {
+    return words.size() > 1 && is(words[0], "CLIENT") && (is(words[1], "SETINFO") || is(words[1], "RAW"));
   };
-  if (!(found->role <= role_) && !names_library()) {
+  if (!(found->role <= role_) && !describes_library()) {
     if (!context_.credentials->passwords) {
       fail(
           "NOPERM this node has no passwords_file, so only its own user and root may write, and table_group "

@@ -183,6 +183,7 @@ class Session {
   std::optional<Instant> remote_wanted_;
   bool quitting_ = false;
   int failed_logins_ = 0;
+  bool asked_for_raw_ = false;  // With CLIENT RAW.
   std::uint64_t id_;
   std::string name_;
   Habits librarys_habits_, habits_;  // The second leaves out those that the name disowns.
