@@ -1,8 +1,10 @@
 """The numbers that a restored or recovered book has taken over stay good."""
 import os
+import random
 import shutil
 import signal
 import time
+from itertools import chain
 from pathlib import Path
 
 import pytest
@@ -46,6 +48,37 @@ def test_a_guard_holds_while_the_primary_refuses_reads(start_lab, tmp_path):
         os.kill(pid, signal.SIGCONT)
     again, fresh = client.receive(), client.receive()
     assert again == outcome and isinstance(fresh, int), (again, fresh)
+
+
+def test_a_kept_claim_holds_while_writes_close_holes(start_lab, tmp_path):
+    """Until such a write is committed, a read of any key that shares a stripe with it is busy."""
+    lab = start_lab(5, memory="16MiB")
+    book = lab.client().info()["book_id"]
+    claim = f"{book}:{lab.client().call('CLAIM', 'holder')}"
+    kept, _, _ = restore_with_a_kept_number(lab, tmp_path)
+    holder, churner, dice = lab.client(), lab.client(), random.Random(1)
+    churn = churner.claim_of("churner")
+    lab.run("fault", "--from", lab.primary(), "--delay", "10ms")
+    values = [bytes(size) for size in range(1100)]
+    for turn in range(1, 120):
+        for request in range(5 * turn - 4, 5 * turn + 1):
+            least = (100, 700, 300, 500)[turn // 25 % 4]
+            puts = [("PUT", f"k{dice.randrange(16000)}", values[least + each % 400]) for each in range(500)]
+            churner.send("WRITE", "ONCE", "churner", request, "CLAIM", churn, *chain(*puts))
+            holder.send("WRITE", "ONCE", "holder", request, "CLAIM", claim, "UNCHANGED", "old", kept.text)
+        for _ in range(5):
+            replies = holder.receive(), churner.receive()
+            assert all(isinstance(reply, int) for reply in replies), replies
+
+
+def test_an_empty_voter_sends_a_write_that_names_a_book_to_the_primary(start_lab, tmp_path):
+    lab = start_lab(5)
+    claim = f"{lab.client().info()['book_id']}:{lab.client().call('CLAIM', 'desk')}"
+    lose_voters(lab, tmp_path / "old")
+    lab.run("start", 0)
+    write = ("WRITE", "ONCE", "desk", 1, "CLAIM", claim, "PUT", "k", "v")
+    [reply] = eventually(lambda: lab.client(0).pipeline([write]))
+    assert reply.code == "NOTPRIMARY", reply
 
 
 def recover(lab, aside):

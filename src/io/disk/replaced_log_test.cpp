@@ -2,6 +2,7 @@
 #include <set>
 
 #include "disk/test_power_cuts.hpp"
+#include "wal/errors.hpp"
 
 namespace tidecast::disk::test {
 namespace {
@@ -64,6 +65,16 @@ TEST_F(ReplacedLog, OutlastsStartsAndCheckpointsUntilItIsTrimmed) {
   for (int i = 0; i < 200 && fs::exists(segment(1)); ++i) write(1, 100'000);
   start();
   EXPECT_EQ(voter->disk.read_from(Sequence{1}), nullptr);
+}
+
+// A consumer then gets the retained part or GONE, as after any trim, and no error of an unknown kind.
+TEST_F(ReplacedLog, IsTrimmedForAReaderThatWasInIt) {
+  start();
+  write();
+  const auto cursor = voter->disk.read_from(Sequence{1});
+  const Position shared = replace();
+  EXPECT_THROW(cursor->read(shared), wal::Trimmed);
+  EXPECT_EQ(voter->read_log({1}), history({}, shared));
 }
 
 TEST_F(ReplacedLog, KeepsTheNewest64Parts) {

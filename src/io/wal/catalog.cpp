@@ -289,7 +289,7 @@ std::optional<Place> Catalog::move(PinId pin, Position position, Instant now) {
   pin->position = position;
   pin->used = now;
   if (is_closed_) fail("the log was given up, because a file of its folder has gone");
-  if (pin->broken) fail("the log was replaced by a snapshot");
+  if (pin->broken) throw Trimmed("the log was replaced by a snapshot");
   if (position >= (places_.empty() ? checkpoint_ : places_.back().end)) return std::nullopt;
   const auto& log = !retained_.empty() && position < retained_.back().end ? retained_ : places_;
   const auto place = std::ranges::upper_bound(log, position, {}, &Place::end);

@@ -14,7 +14,7 @@ class Missing : public Error {
   using Error::Error;
 };
 
-// The log starts after the place that was to be read.
+// The log starts after the place that was to be read, or a snapshot has replaced it during the read.
 class Trimmed : public Error {
  public:
   using Error::Error;

@@ -73,7 +73,7 @@ std::optional<Page> DiskShelf::read(Reader reader, const Order& order, Position 
   return passed ? std::optional<Page>(*passed) : std::nullopt;
 }
 
-Delivery DiskShelf::find_time(std::int64_t unix_ns, Position end) {
+Delivery DiskShelf::find_time(std::int64_t unix_ns, Position end) try {
   std::unique_ptr<disk::Disk::Cursor> cursor;
   std::size_t scanned = 0;
   const auto go_to = [&](const log::IsEarly& is_early) {
@@ -92,6 +92,10 @@ Delivery DiskShelf::find_time(std::int64_t unix_ns, Position end) {
   if (!cursor) return {};
   if (!found) fail_as_gone(disk_.statistics().oldest);
   return *found;
+} catch (const wal::Trimmed&) {
+  return {};  // The log changed during the search, which is made again.
+} catch (const wal::Missing&) {
+  return {};
 }
 
 }  // namespace tidecast::feed

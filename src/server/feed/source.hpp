@@ -31,6 +31,11 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
   // For the node's thread.
 
   void set_book(ClusterId book) { book_.store(book, std::memory_order_release); }
+  // Once, after the book: the table's spans at any time since that book was founded.
+  void set_ancestors(Bytes spans) {
+    ancestors_.assign(spans.begin(), spans.end());
+    has_ancestors_.store(true, std::memory_order_release);
+  }
   void set_site(Site news) {
     if (news != site()) site_.store(news, std::memory_order_release);
   }
@@ -45,6 +50,10 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
   // For any thread.
 
   ClusterId book() const { return book_.load(std::memory_order_acquire); }
+  // For table::inherited_from(). Nothing until the node first takes writes.
+  std::optional<Bytes> ancestors() const {
+    return has_ancestors_.load(std::memory_order_acquire) ? std::optional<Bytes>(ancestors_) : std::nullopt;
+  }
   Site site() const { return site_.load(std::memory_order_acquire); }
   Ends ends() const {
     return {logged_.load(std::memory_order_acquire), sound_.load(std::memory_order_acquire)};
@@ -88,6 +97,8 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
 
   alignas(kCacheLine) std::atomic<ClusterId> book_{};
   std::atomic<Site> site_{};
+  std::atomic<bool> has_ancestors_{false};
+  Buffer ancestors_;
   std::atomic<Sequence> last_left_out_{};
   mutable std::mutex mutex_;  // For the next.
   std::set<Sequence> left_out_;

@@ -5,6 +5,8 @@
 #include "base/error.hpp"
 #include "base/start_thread.hpp"
 #include "disk/misfit_note.hpp"
+#include "log/lineage.hpp"
+#include "table/viewer.hpp"
 
 namespace tidecast::node {
 
@@ -23,9 +25,21 @@ void Herald::note_in_folder() {
   noting_ = start_thread("misfit-note", config_.background_cores, std::move(note));
 }
 
+// They never change, so a stale table tells them as well as a current one. A refusal tells nothing.
+void Herald::tell_ancestors(const replication::Peer& peer) {
+  const log::Point& applied = peer.log().applied();
+  if (applied.epoch == Epoch{} || log::spans_restore(applied.epoch, peer.epoch())) return;
+  table::Viewer viewer(peer.table().view());
+  const Reading spans = viewer.read_spans(Instant::min());
+  if (spans && spans.sequence >= applied.sequence.value)
+    source_.set_ancestors(to_bytes(spans.values.front().value_or("")));
+}
+
 void Herald::on_turn(const replication::Peer& peer) {
   const replication::Log& log = peer.log();
   if (!book_) source_.set_book(book_ = peer.book());
+  if (!source_.ancestors() && book_ && peer.takes_writes()) [[unlikely]]
+    tell_ancestors(peer);
   using enum feed::Source::Site;
   source_.set_site(peer.closed() ? closed : log.applied().site.is_bound() ? paired : alone);
   // A follower hears that only once its log is known to be the primary's.

@@ -8,7 +8,7 @@
 
 namespace tidecast::node {
 
-// Tells the change feed how much of the log it may give. The node's thread only.
+// Tells the change feed how much of the log it may give, and of which book. The node's thread only.
 class Herald {
  public:
   Herald(feed::Source& source, const config::Config& config) : source_(source), config_(config) {}
@@ -17,6 +17,7 @@ class Herald {
 
  private:
   void note_in_folder();
+  void tell_ancestors(const replication::Peer& peer);
 
   feed::Source& source_;
   const config::Config& config_;

@@ -2,7 +2,7 @@
 
 #include "feed/source.hpp"
 #include "resp/words.hpp"
-#include "table/viewer.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::resp {
 
@@ -15,16 +15,12 @@ SequenceNumber to_sequence(std::string_view word, std::string_view what) {
 
 bool BookCheck::is_own(SequenceNumber number) const {
   if (needs_book(number)) fail("{}", kNeedsBookError);
-  const ClusterId own = source ? source->book() : ClusterId{};
-  if (is_of_book(number, own.value)) return true;
-  if (!own) fail("STALE starting 0");
-  // What a book has inherited never changes, so a stale table tells it as well as a current one.
-  table::Viewer viewer(*table);
-  const Instant end = Clock::now() + 1ms;
-  Reading reading;
-  do reading = viewer.read(Instant::min(), number, {});
-  while (reading.reason == table::Viewer::kBusy && Clock::now() < end);
-  return static_cast<bool>(reading);
+  if (!source) return is_of_book(number, 0);
+  const std::optional<Bytes> ancestors = source->ancestors();  // First, since they follow the book.
+  if (is_of_book(number, source->book().value)) return true;
+  if (ancestors) return Sequence{number} <= table::inherited_from(*ancestors, {number.book});
+  *is_unjudged = true;
+  return false;
 }
 
 }  // namespace tidecast::resp

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "base/books.hpp"
-#include "table/view.hpp"
 #include "tidecast/reader.hpp"
 
 namespace tidecast::feed {
@@ -25,8 +24,9 @@ inline SequenceNumber to_claim(std::string_view word) { return to_sequence(word,
 
 // Tells whose a number in a write is. The log has no room for its book.
 struct BookCheck {
-  // Whether the node's book has given or inherited it. Throws an Error for the client if it needs a book, or
-  // if the node has yet to learn its own.
+  // Whether the node's book has given or inherited it. Throws an Error for the client if it needs a book.
+  // A node that has yet to take writes may be unable to tell. It then sets `is_unjudged`, so that the write
+  // is answered with NOTPRIMARY, even if the node is elected meanwhile.
   bool is_own(SequenceNumber number) const;
   // The same, as the sequencer takes it. Another book's claim becomes the highest number, which is nobody's.
   std::uint64_t own_claim(SequenceNumber claim) const {
@@ -35,7 +35,7 @@ struct BookCheck {
   }
 
   const feed::Source* source = nullptr;
-  const table::View* table = nullptr;
+  bool* is_unjudged = nullptr;
 };
 
 }  // namespace tidecast::resp

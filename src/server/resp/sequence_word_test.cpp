@@ -24,5 +24,15 @@ TEST_F(SequenceWord, AGuardTakesNoBareNumberThatTwoBooksMayShare) {
   EXPECT_THAT(client.line(), testing::StartsWith("-ERR NEEDSBOOK"));
 }
 
+TEST_F(SequenceWord, AWriteWhoseBookTheNodeCannotYetTellIsSentElsewhere) {
+  const std::string write = "WRITE UNCHANGED k 000000000000dead:1\n";
+  const TestClient early = connect(), other = connect();
+  EXPECT_EQ(early.ask(write), "-NOTPRIMARY 127.0.0.1:9");
+  early.expect("MULTI\n" + write + "DISCARD\n", "+OK\r\n+QUEUED\r\n+OK\r\n");
+  EXPECT_EQ(other.ask("WRITE UNCHANGED k 000000000000b00c:1\n"), ":1");
+  node->log.service.source().set_ancestors({});
+  EXPECT_EQ(other.ask(write), ":2");
+}
+
 }  // namespace
 }  // namespace tidecast::resp

@@ -145,6 +145,7 @@ Session::~Session() {
 Wait Session::execute(Words words) {
   if (words.empty()) return Wait::nothing;
   Wait wait = Wait::turn;  // Errors cost microseconds, so a flood of them must not hold the thread.
+  context_.submitter.is_unjudged = false;
   try {
     wait = dispatch(words);
   } catch (const Error& error) {
