@@ -1,6 +1,11 @@
 """A bare RESP2 client that never retries or reconnects, so a test sees exactly what a node said."""
 import socket
 import struct
+from collections import deque
+
+_CHANGES = {"PUT", "PUTINT", "PUTFIELDS", "PATCH", "PATCHINT", "PATCHFIELDS", "REMOVE"}
+_CLAUSES = _CHANGES | {"DEFAULT", "DEFAULTINT", "DEFAULTFIELDS", "ADD", "FORGET"}
+_MOST_TICKETS = 1000
 
 
 class ReplyError(Exception):
@@ -20,12 +25,33 @@ def int64(*numbers):
     return struct.pack(f"<{len(numbers)}q", *numbers)
 
 
-class Client:
-    """Unless `raw` is false, CLIENT RAW goes ahead of its first command, so that values come as stored."""
-    _asks_for_raw = _awaits_raw = False
+def _verb(word):
+    if isinstance(word, bytes):
+        word = word[:16].decode("latin-1")
+    return word[:16].upper() if isinstance(word, str) else None
 
-    def __init__(self, port, host="127.0.0.1", timeout=30, tls=None, raw=True):
+
+def _plain_clauses(words):
+    """The clauses of a write that changes something and has no identity, or else None."""
+    verb = _verb(words[0]) if words else None
+    if verb in _CHANGES:
+        return words
+    is_plain = verb == "WRITE" and len(words) > 1 and _verb(words[1]) not in ("ONCE", "TICKET")
+    return words[1:] if is_plain and any(_verb(word) in _CLAUSES for word in words) else None
+
+
+class Client:
+    """Unless `raw` is false, CLIENT RAW goes ahead of its first command, so that values come as stored.
+
+    Unless `tickets` is false, a plain write goes as WRITE TICKET, with tickets that it asks for as needed.
+    A node that gives it none, as to a reader or in an older release, gets the write as it is."""
+    _asks_for_raw = _awaits_raw = False
+    _owed, _early = 0, ()  # Replies that are yet to be read, and those that were read to get at tickets.
+
+    def __init__(self, port, host="127.0.0.1", timeout=30, tls=None, raw=True, tickets=True):
         self._asks_for_raw = raw
+        self._adds_tickets, self._tickets, self._early = tickets, deque(), deque()
+        self._in_multi = self._has_identity = False
         self.socket = socket.create_connection((host, port), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:
@@ -43,7 +69,14 @@ class Client:
         self.socket.close()
 
     def send(self, *words):
-        self.send_encoded(encode(*words))
+        self.send_all([words])
+
+    def send_all(self, commands):
+        """Sends them in one piece."""
+        if self._adds_tickets:
+            commands = self.with_tickets(commands)
+        self._owed += len(commands)
+        self.send_encoded(b"".join(encode(*words) for words in commands))
 
     def send_encoded(self, commands):
         if self._asks_for_raw:
@@ -51,8 +84,47 @@ class Client:
             commands = encode("CLIENT", "RAW") + commands
         self.socket.sendall(commands)
 
+    def take_tickets(self, count=1):
+        """Makes sure that it has so many. Call this first if the node will not answer when it writes."""
+        while len(self._tickets) < count:
+            self._owed += 1
+            self.send_encoded(encode("TICKET", _MOST_TICKETS))
+            while self._owed:
+                self._early.append(self._read_reply())
+                self._owed -= 1
+            if isinstance(reply := self._early.pop(), ReplyError):
+                if reply.code not in ("NOAUTH", "NOPERM") and "unknown command" not in str(reply):
+                    self._early.append(reply)  # The node's last word.
+                return
+            self._tickets += reply
+
+    def with_tickets(self, commands):
+        """The commands as send_all() sends them."""
+        if not self._in_multi:  # Where TICKET is not allowed.
+            self.take_tickets(sum(bool(_plain_clauses(words)) or words[:1] == ("MULTI",)
+                                  for words in map(tuple, commands)))
+        return [self._with_ticket(words) for words in commands]
+
+    def _with_ticket(self, words):
+        verb = _verb(words[0]) if words else None
+        if verb in ("MULTI", "EXEC", "DISCARD"):
+            self._in_multi, self._has_identity = verb == "MULTI", False
+        if verb == "WRITE" and len(words) > 1 and _verb(words[1]) in ("ONCE", "TICKET"):
+            self._has_identity = self._in_multi
+        elif self._tickets and not self._has_identity and (clauses := _plain_clauses(words)):
+            self._has_identity = self._in_multi
+            return "WRITE", "TICKET", self._tickets.popleft(), *clauses
+        return words
+
     def receive(self):
         """The next reply. An error is returned as a ReplyError, not raised."""
+        if self._early:
+            return self._early.popleft()
+        reply = self._read_reply()
+        self._owed = max(self._owed - 1, 0)
+        return reply
+
+    def _read_reply(self):
         line = self._replies.readline()
         if not line.endswith(b"\r\n"):
             raise ConnectionError("the node closed the connection")
@@ -60,7 +132,7 @@ class Client:
             self._awaits_raw = False
             # Releases before 0.9.0 refuse the command. Any other error is the node's last word.
             if line.startswith((b"+OK", b"-NOAUTH", b"-NOPERM", b"-ERR unknown subcommand")):
-                return self.receive()
+                return self._read_reply()
         kind, text = line[:1], line[1:-2]
         if kind == b"+":
             return text.decode()
@@ -74,7 +146,7 @@ class Client:
         if kind == b"$":
             return self._replies.read(number + 2)[:-2]
         assert kind == b"*", line
-        return [self.receive() for _ in range(number)]
+        return [self._read_reply() for _ in range(number)]
 
     def call(self, *words):
         """Sends one command and returns its reply, or raises a ReplyError."""
@@ -93,7 +165,7 @@ class Client:
         commands, replies = list(commands), []
         for start in range(0, len(commands), depth):
             batch = commands[start:start + depth]
-            self.send_encoded(b"".join(encode(*command) for command in batch))
+            self.send_all(batch)
             replies += [self.receive() for _ in batch]
         return replies
 

@@ -8,7 +8,6 @@ import pytest
 from cluster import CROWDED, LINKS, SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster
 from harness import NEEDS_ROOT, eventually, run
 from load import Load
-from resp_client import encode
 
 MIB = 1 << 20
 
@@ -50,7 +49,7 @@ def test_a_replica_that_missed_450000_updates_catches_up_from_a_standbys_log(sta
         sent = cluster.info(0)["bytes_sent"]
         for _ in range(450_000 // chunk):
             change = os.urandom(16)
-            client.send_encoded(b"".join(encode("PATCH", f"account{i}", 8, change) for i in range(chunk)))
+            client.send_all([("PATCH", f"account{i}", 8, change) for i in range(chunk)])
             assert all(isinstance(client.receive(), int) for _ in range(chunk))
         assert cluster.info(0)["bytes_sent"] - sent > 2 * 4 * MIB
         assert load.refused[paused]

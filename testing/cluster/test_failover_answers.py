@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import VOTERS, Cluster
 from harness import eventually
-from resp_client import ReplyError, encode
+from resp_client import ReplyError
 
 
 def test_a_deposed_primary_answers_what_was_kept_and_refuses_what_was_lost(lab):
@@ -20,7 +20,7 @@ def test_a_deposed_primary_answers_what_was_kept_and_refuses_what_was_lost(lab):
         before = client.call("PUT", "before", "x")
         cluster.run("fault", "--to", 0, "--drop", 1)
         sent = cluster.info(0)["bytes_sent"]
-        client.socket.sendall(encode("PUT", "kept", "x") + encode("WRITE", "ABSENT", "kept"))
+        client.send_all([("PUT", "kept", "x"), ("WRITE", "ABSENT", "kept")])
         eventually(lambda: cluster.info(0)["bytes_sent"] > sent)
         cluster.run("fault", "--from", 0, "--drop", 1)
         client.send("PUT", "lost", "x")

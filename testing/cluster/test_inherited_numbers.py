@@ -38,6 +38,7 @@ def test_a_guard_holds_while_the_primary_refuses_reads(start_lab, tmp_path):
     kept, request, outcome = restore_with_a_kept_number(lab, tmp_path)
     client, primary = lab.client(), lab.primary()
     standbys = [lab.node(node)["pid"] for node in range(5) if node != primary]
+    client.take_tickets()
     for pid in standbys:
         os.kill(pid, signal.SIGSTOP)
     time.sleep(0.15)

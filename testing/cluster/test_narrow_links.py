@@ -32,11 +32,13 @@ def write(cluster, bytes_per_second, stop):
                 pass
 
     with cluster.client(0) as client:
+        claim = client.claim_of("narrow")  # The drainer would take the reply to TICKET.
         drainer = threading.Thread(target=drain)
         drainer.start()
         began, count = time.monotonic(), 0
         while not stop.wait(began + count * VALUE_BYTES / bytes_per_second - time.monotonic()):
-            client.send("PUT", count % KEYS, os.urandom(VALUE_BYTES))
+            client.send("WRITE", "ONCE", "narrow", count + 1, "CLAIM", claim,
+                        "PUT", count % KEYS, os.urandom(VALUE_BYTES))
             count += 1
         client.send("PING", "last")
         drainer.join()

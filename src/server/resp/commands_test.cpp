@@ -56,7 +56,7 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
   const TestClient client = connect();
   client.expect("MULTI\nPUT a 1\nDISCARD\nMULTI\nEXEC\n", "+OK\r\n+QUEUED\r\n+OK\r\n+OK\r\n*0\r\n");
   for (const char* bad :
-       {"PUT a\n", "READ a\n", "WRITE ONCE me 1 CLAIM 1\n", "WRITE ADD a 0 1\n", "INFO\n", "MULTI\n"}) {
+       {"PUT a\n", "READ a\n", "WRITE ONCE me 1 CLAIM 1\n", "WRITE ADD a 0 x\n", "INFO\n", "MULTI\n"}) {
     client.expect("MULTI\nPUT a 1\n", "+OK\r\n+QUEUED\r\n");
     EXPECT_THAT(client.ask(bad), StartsWith("-ERR"));
     EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-EXECABORT"));
@@ -128,7 +128,6 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
       {"get k\n", "use READ"},
       {"SET k v\n", "use PUT"},
       {"ADD k 0 1\n", "put WRITE before it"},
-      {"WRITE ADD k 0 1\n", "ADD needs ONCE"},
       {"WRITE PUT k v ONCE me 1\n", "first clause"},
       {"WRITE ONCE me 1 CLAIM 1 PUT k v FORGET me\n", "send FORGET alone"},
       {"WRITE ONCE me 1 PUT k v\n", "needs a claim"},

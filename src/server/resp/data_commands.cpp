@@ -30,16 +30,17 @@ Wait Session::room_to_queue(std::size_t bytes) {
 void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {
   WriteBuilder::Tally tally;
   const Bytes request = context_.builder.encode(clauses, tally, scope_);
-  if (!tally.once) habits_.check_plain_write(request);
+  check_identity(request, tally.once.has_value());
   writer_.uses_once |= tally.once.has_value();
   context_.submitter.add(writer_, request, tally.forgets);
   replies_.await(parts);
   renew_patience();
 }
 
-Wait Session::write(Words words) { return write_clause(words.subspan(1)); }
+Wait Session::write(Words words) { return write_clause(spend_ticket(words.subspan(1))); }
 
 Wait Session::write_clause(Words clauses) {
+  if (transaction_ && transaction_->is_in_doubt) refuse_copy();
   const Wait wait = transaction_ ? room_to_queue(Transaction::size_of(clauses)) : room_to_write();
   if (wait != Wait::nothing) return wait;
   if (transaction_) {
@@ -69,6 +70,7 @@ Wait Session::multi(Words /*words*/) {
 
 Wait Session::exec(Words /*words*/) try {
   if (!transaction_) fail("ERR EXEC without MULTI");
+  if (transaction_->is_in_doubt) refuse_copy();
   Wait wait = Wait::nothing;
   if (transaction_->spoiled) {
     replies_.next().error("EXECABORT Transaction discarded because of previous errors.");

@@ -78,6 +78,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"MULTI", &Session::multi, Role::read, Command::alone, 1, 1, ""},
       {"EXEC", &Session::exec, Role::read, Command::anywhere, 1, 1, ""},
       {"DISCARD", &Session::discard, Role::read, Command::anywhere, 1, 1, ""},
+      {"TICKET", &Session::ticket, Role::write, Command::alone, 1, 2, " [count]"},
       {"LASTONCE", &Session::last_once, Role::write, Command::alone, 2, 2, " client"},
       {"CLAIM", &Session::claim, Role::write, Command::alone, 2, 5, " client [previous [token [since]]]"},
       {"RELEASE", &Session::release, Role::write, Command::alone, 3, 3, " client claim"},
@@ -153,7 +154,7 @@ Wait Session::execute(Words words) {
   }
   if (wait == Wait::nothing || wait == Wait::turn) {
     patience_.stop();
-    is_logged_ = false;
+    is_logged_ = has_spent_ticket_ = false;
   }
   if (waiting_read_ && wait != Wait::progress) end_waiting_read();
   return wait;

@@ -13,8 +13,8 @@
 namespace tidecast::resp {
 
 // The meaning of one client's requests, apart from its socket. session.cpp dispatches them to
-// data_commands.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp, node_commands.cpp,
-// changes_command.cpp and site_commands.cpp.
+// data_commands.cpp, identity.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp,
+// node_commands.cpp, changes_command.cpp and site_commands.cpp.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its writer is aligned.
 class Session {
  public:
@@ -71,6 +71,7 @@ class Session {
   // Each gets the whole request, and throws an Error for the client.
   Wait write(Words words);
   Wait write_clause(Words clauses);
+  Wait ticket(Words words);
   Wait last_once(Words words);
   Wait claim(Words words);
   Wait release(Words words);
@@ -120,6 +121,10 @@ class Session {
   };
 
   Wait answer_site(std::string_view question);
+  // Returns the clauses that follow the ticket, if there is one. All three throw an Error for the client.
+  Words spend_ticket(Words clauses);
+  [[noreturn]] static void refuse_copy();
+  void check_identity(Bytes request, bool has_once) const;
   Wait room_to_write();
   Wait obstacle_to_writing() const;
   Wait room_to_queue(std::size_t bytes);
@@ -169,6 +174,7 @@ class Session {
   Grant grant_;
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
   bool is_logged_ = false;                     // The request that is to be offered again.
+  bool has_spent_ticket_ = false;              // Likewise.
   std::unique_ptr<WaitingRead> waiting_read_;  // Of the request that is to be offered again.
   std::optional<Transaction> transaction_;
   std::shared_ptr<RetireOrder> retire_order_;

@@ -38,6 +38,8 @@ class Transaction {
   std::size_t charged() const { return words_.charged(); }
 
   bool spoiled = false;  // A command was rejected, so EXEC must do nothing.
+  bool has_ticket = false;
+  bool is_in_doubt = false;  // A ticket was refused, so this may be the copy of one that was applied.
 
  private:
   void keep(Words words);

@@ -10,7 +10,7 @@ TEST_F(BusyTime, CountsWritesThatHadToWaitButNotTheWaiting) {
   const auto bare = std::make_unique<BareNode>(node->table());
   config.clients.threads = 1;
   Fd listener = listen_on(Address::parse("127.0.0.1:0"));
-  const TestClient client(local_address(listener.get()));
+  const TestClient client(local_address(listener.get()), bare.get());
   // All are there at the first look, so only the node's progress brings further turns.
   constexpr std::size_t kWrites = 2048;
   client.send(repeated("PUT key value\r\n", kWrites));
@@ -39,7 +39,8 @@ TEST_F(SlowSync, HoldsOnlyAConnectionThatUsesOnceToTheWindow) {
   const auto bare = std::make_unique<BareNode>(node->table());
   config.clients.threads = 1;
   Fd listener = listen_on(Address::parse("127.0.0.1:0"));
-  const TestClient numbered(local_address(listener.get())), plain(local_address(listener.get()));
+  const TestClient numbered(local_address(listener.get()), bare.get()),
+      plain(local_address(listener.get()), bare.get());
   const Server bare_server(config, std::move(listener), *bare);
   std::size_t taken = 0;
   const auto take = [&] {

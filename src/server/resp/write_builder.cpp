@@ -108,9 +108,6 @@ constexpr std::array<Grammar, 17> kClauses{{
   if (clause.verb == Verb::equals && clause.bytes.size() > writes::kMaxEqualsBytes) {
     fail("ERR EQUALS compares at most {} bytes", writes::kMaxEqualsBytes);
   }
-  if (clause.verb == Verb::add && !tally.once) {
-    fail("ERR ADD needs ONCE as the first clause, or a resent write would be added twice");
-  }
   if (clause.verb != Verb::load && ++tally.clauses > kMaxClauses)
     fail("ERR too many clauses: the limit is {} in a write", kMaxClauses);
   tally.bytes += clause.key.size() + clause.bytes.size();

@@ -1,0 +1,49 @@
+// Every write that changes anything has an identity, ONCE or a ticket, so that no copy of it is applied.
+#include "resp/session.hpp"
+#include "writes/request_format.hpp"
+
+namespace tidecast::resp {
+
+Wait Session::ticket(Words words) {
+  const std::int64_t count =
+      words.size() == 1 ? 1 : to_number(words[1], "a number of tickets", 1, Tickets::kMostAtOnce);
+  Encoder out = replies_.next();
+  if (words.size() > 1) out.array(count);
+  context_.tickets.issue(count, [&](std::string_view ticket) { out.bulk(ticket); });
+  return count == 1 ? Wait::nothing : Wait::turn;
+}
+
+// This comes before every other check of the write. Any other error says "not applied", which is true only
+// once no other copy can have the ticket.
+Words Session::spend_ticket(Words clauses) {
+  if (!is(clauses[0], "TICKET")) return clauses;
+  if (clauses.size() < 3)
+    fail("ERR wrong number of arguments: the command is WRITE TICKET ticket clause ...");
+  // A request that had to wait is offered again.
+  if (!has_spent_ticket_ && !context_.tickets.spend(clauses[1])) {
+    if (transaction_) transaction_->is_in_doubt = true;
+    refuse_copy();
+  }
+  has_spent_ticket_ = true;
+  if (transaction_) transaction_->has_ticket = true;
+  return clauses.subspan(2);
+}
+
+void Session::refuse_copy() {
+  fail(
+      "UNKNOWN this ticket is used, expired or from another node or start: this copy of the write changed "
+      "nothing, but an earlier copy may have been applied");
+}
+
+void Session::check_identity(Bytes request, bool has_once) const {
+  const bool has_ticket = transaction_ ? transaction_->has_ticket : has_spent_ticket_;
+  if (has_once && has_ticket) fail("ERR a write takes ONCE or a ticket, not both");
+  if (has_once || has_ticket) return;
+  habits_.check_plain_write(request);
+  for (const writes::EncodedClause clause : writes::EncodedClauses(request)) {
+    if (clause.verb() == writes::Verb::add)
+      fail("ERR ADD needs ONCE or a ticket, or a resent write would be added twice");
+  }
+}
+
+}  // namespace tidecast::resp
