@@ -119,7 +119,7 @@ class Demo:
 
     def stage(self, *event: object) -> Result:
         # Numbered writes let the traffic outlive an election that a stalled machine causes.
-        result: Result = self.bench(self.seconds, "--once", "--repeat", TRIALS, "--event", *event)["event"]
+        result: Result = self.bench(self.seconds, "--repeat", TRIALS, "--event", *event)["event"]
         return result
 
     def writes_in(self, ms: int) -> int:
@@ -156,7 +156,7 @@ class Demo:
         writes, reads = share * WHOLE_WRITES, share * WHOLE_READS
         for _ in range(LOAD_TRIES):
             size = self.size._replace(workload="fields", writes=math.ceil(writes), reads=math.ceil(reads))
-            run = self.bench(2 * self.seconds, "--once", "--connections", 2, "--ranges", size=size)
+            run = self.bench(2 * self.seconds, "--connections", 2, "--ranges", size=size)
             if run["kept_up"]:
                 break
             writes, reads = next_offer(writes, run["writes_per_s"]), next_offer(reads, run["reads_per_s"])
@@ -222,11 +222,11 @@ class Demo:
         replicas = min(self.size.replicas, MOST_ON_TWO_NETWORKS)
         heading(f"5. On two networks, with {replicas} replicas, one switch loses its power")
         self.replace_lab(replicas, "--networks", 2)
-        self.bench(self.seconds, "--once")  # Loads the records, so that the next run writes at once.
+        self.bench(self.seconds)  # Loads the records, so that the next run writes at once.
         outage = threading.Timer(2 * self.seconds, self.lab, ("outage", "--network", "a"))
         outage.start()
         try:
-            run = self.bench(4 * self.seconds, "--once")
+            run = self.bench(4 * self.seconds)
         finally:
             outage.join()
         say(f"Network B carried on: {run['writes_per_s']:,} writes/s, and {run['refused_share']:.2%} of "

@@ -25,9 +25,9 @@ void refuse_contradictions(const Options& options) {
       options.event != Event::pause && options.event != Event::pause_rejoin)
     fail("--victims is for the events lossy, slow, pause and pause-rejoin");
   if (options.valkey != Valkey::no &&
-      (!options.dir.empty() || !options.tables.empty() || options.once ||
-       options.shape.workload == Workload::fills || options.shape.workload == Workload::trading))
-    fail("--valkey takes only --server, the fields and records workloads, and no --once");
+      (!options.dir.empty() || !options.tables.empty() || options.shape.workload == Workload::fills ||
+       options.shape.workload == Workload::trading))
+    fail("--valkey takes only --server, and the fields and records workloads");
   if (options.valkey != Valkey::no && !options.access.tls_ca.empty()) fail("--valkey takes no --tls-ca");
   if (options.lag && (!options.is_steady() || options.writes == 0))
     fail("--lag needs writes and --seconds, and takes neither --event nor --valkey");

@@ -15,6 +15,7 @@ IdleWriter::IdleWriter(const Target& target, std::span<const std::size_t> replic
     : pipe_(connect_to_primary(target.electable)), interval_(interval), schedule_(schedule) {
   for (const std::size_t node : replicas)
     replicas_.emplace_back(Reader::open(target.nodes[node].table)).set_patience(0us);
+  ticket_ = pipe_.call({"TICKET"}).text;
 }
 
 void IdleWriter::poll() {
@@ -26,10 +27,12 @@ void IdleWriter::poll() {
   }
   const Instant now = Clock::now();
   if (now < sent_ + interval_ || now > schedule_.measured().to) return;
-  if (!is_acknowledged_) {
-    const Reply* reply = pipe_.receive() ? pipe_.next() : nullptr;
+  for (; replies_due_ > 0; --replies_due_) {
+    pipe_.receive();
+    const Reply* reply = pipe_.next();
     if (!reply) return;
     if (reply->is_error()) fail("the primary refused the idle connection's write: {:?}", reply->text);
+    ticket_ = reply->text;
   }
   send(now);
 }
@@ -38,9 +41,11 @@ void IdleWriter::send(Instant now) {
   count_++;
   sent_ = now;
   value_ = std::to_string(now.time_since_epoch().count());  // No earlier run has left this one.
-  pipe_.command({"PUT", kKey, value_});
+  pipe_.command({"WRITE", "TICKET", ticket_, "PUT", kKey, value_});
+  pipe_.command({"TICKET"});
   while (!pipe_.flush()) continue;
-  is_served_ = is_acknowledged_ = false;
+  is_served_ = false;
+  replies_due_ = 2;
 }
 
 }  // namespace tidecast::bench

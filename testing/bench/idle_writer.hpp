@@ -29,7 +29,9 @@ class IdleWriter {
   std::uint64_t count_ = 0;
   std::string value_;
   Instant sent_{};
-  bool is_served_ = true, is_acknowledged_ = true;
+  bool is_served_ = true;
+  int replies_due_ = 0;  // The last is the next ticket.
+  std::string ticket_;
   Histogram lags_;
 };
 

@@ -69,7 +69,6 @@ struct Options {
   double seconds = 5;
   Duration silence{};
   bool sudden = false;
-  bool once = false;
   Via via = Via::local;
   bool ranges = false;
   std::optional<std::size_t> read_from;

@@ -6,17 +6,6 @@ namespace tidecast::bench {
 
 using Verb = TradingDay::Verb;
 
-void PlanEncoder::begin(Commands& out, std::size_t words, std::uint64_t index) const {
-  if (client_.empty()) return out.begin(words);
-  out.begin(words + 6);
-  out.word("WRITE");
-  out.word("ONCE");
-  out.word(client_);
-  out.number(index);
-  out.word("CLAIM");
-  out.word(claim_);
-}
-
 void PlanEncoder::encode(Commands& out, std::uint64_t first, std::uint64_t last) {
   for (std::uint64_t index = first; index <= last; ++index) {
     if (plan_.day()) {
@@ -27,20 +16,20 @@ void PlanEncoder::encode(Commands& out, std::uint64_t first, std::uint64_t last)
     const KeyNumber key = legs.front().key;
     switch (plan_.shape().workload) {
       case Workload::fields:
-        begin(out, 4, index);
+        sender_.begin(out, 4, index);
         out.word("PATCH");
         out.word(KeyText(key).view());
         out.number(Field::offset_in(key));
         out.word(Field(key, {index}).view());
         break;
       case Workload::records:
-        begin(out, 3, index);
+        sender_.begin(out, 3, index);
         out.word("PUT");
         out.word(KeyText(key).view());
         out.word(Record(Workload::records, key, {index}).view());
         break;
       case Workload::fills:
-        begin(out, 4 * kFillLegs, index);
+        sender_.begin(out, 4 * kFillLegs, index);
         for (std::size_t leg = 0; leg < kFillLegs; ++leg) {
           out.word("ADD");
           out.word(KeyText(legs[leg].key).view());
@@ -60,7 +49,7 @@ void PlanEncoder::trade(Commands& out, std::uint64_t index) {
   std::size_t words = guarded ? 4 : 0;
   for (const TradingDay::Leg& leg : legs)
     words += leg.verb == Verb::remove ? 2 : leg.verb == Verb::put ? 3 : 4;
-  begin(out, words, index);
+  sender_.begin(out, words, index);
   for (const TradingDay::Leg& leg : legs) {
     const KeyNumber key = day.key_of(leg, index);
     const KeyText name = KeyText::varied(TradingDay::stored_under(key));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/books.hpp"
+#include "base/random.hpp"
 #include "bench/info.hpp"
 
 namespace tidecast::bench {
@@ -34,16 +35,17 @@ std::uint64_t Writer::insist(std::initializer_list<std::string_view> command) {
       const Reply& reply = pipe_.await();
       if (!reply.is_error()) return parse_integer(reply.text);
       if (!reply.text.starts_with("NOTPRIMARY") && !reply.text.starts_with("UNKNOWN"))
-        fail("the primary refused to claim or forget the benchmark's name: {:?}", reply.text);
+        fail("the primary refused to claim or release the benchmark's name: {:?}", reply.text);
     } catch (const ConnectionLost&) {
       continue;
     }
   }
 }
 
-std::string Writer::claim(std::string_view name) {
+Sender Writer::claim() {
+  const std::string name = fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24);
   const std::uint64_t number = insist({"CLAIM", name, "0", "1"});
-  return needs_book(number) ? fmt::format("{}:{}", book_, number) : std::to_string(number);
+  return {name, needs_book(number) ? fmt::format("{}:{}", book_, number) : std::to_string(number)};
 }
 
 bool Writer::step(Instant now, std::uint64_t due) {
@@ -121,8 +123,7 @@ void Writer::report_acks() {
 }
 
 void Writer::reconnect(std::string_view why, bool outcome_known, std::string_view successor) {
-  if (!outcome_known && !repeatable_)
-    fail("{}, so some writes have no known outcome. Add --once to carry on through a change of primary", why);
+  if (!outcome_known && !repeatable_) fail("{}, so some writes have no known outcome", why);
   const std::vector named{successor.empty() ? Server{}
                                             : Server::at(successor, setup_.servers.front().access)};
   pipe_ = connect_to_primary(successor.empty() ? setup_.servers : named);

@@ -7,6 +7,7 @@
 #include "base/duty.hpp"
 #include "bench/evidence.hpp"
 #include "bench/pipe.hpp"
+#include "bench/sender.hpp"
 #include "client/witness.hpp"
 
 namespace tidecast::bench {
@@ -46,11 +47,10 @@ class Writer {
   // `repeatable`: whether a write with an unknown outcome may be sent again.
   Writer(Setup setup, bool repeatable);
 
-  // Sends a command that is safe to send again, while no write is unanswered. A node deals connections to its
-  // threads in turn, so a second connection for each writer would leave every other thread idle.
-  std::uint64_t insist(std::initializer_list<std::string_view> command);
-  // Returns the word for the claim.
-  std::string claim(std::string_view name);
+  // Takes a new name. Both are for while no write is unanswered.
+  Sender claim();
+  // Drops the name's record, which would never expire.
+  void release(const Sender& sender) { insist({"RELEASE", sender.name, sender.claim}); }
 
   // How many more may go now.
   virtual std::uint64_t room(std::uint64_t in_flight) const = 0;
@@ -62,6 +62,9 @@ class Writer {
   virtual bool expects(std::string_view /*error*/) const { return false; }
 
  private:
+  // Sends a command that is safe to send again. A node deals connections to its threads in turn, so a second
+  // connection for each writer would leave every other thread idle.
+  std::uint64_t insist(std::initializer_list<std::string_view> command);
   bool send(Instant now, std::uint64_t due);
   bool receive(Instant now);
   void watch_primary();

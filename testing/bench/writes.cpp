@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "base/random.hpp"
 #include "bench/info.hpp"
 #include "bench/record.hpp"
 #include "bench/schedule.hpp"
@@ -16,21 +15,31 @@ using Verb = TradingDay::Verb;
 class Loader final : public Writer {
  public:
   Loader(Setup setup, const Options& options, const TradingDay* day, std::span<const KeyNumber> keys)
-      : Writer(std::move(setup), true), options_(options), day_(day), keys_(keys) {}
+      : Writer(std::move(setup), true), options_(options), day_(day), keys_(keys) {
+    if (options.valkey == Valkey::no) sender_ = claim();
+  }
+  void finish() override {
+    if (sender_) release(*sender_);
+  }
 
  private:
   static constexpr std::uint64_t kWindow = 4096;
 
   std::uint64_t room(std::uint64_t in_flight) const override { return std::min(kBatch, kWindow - in_flight); }
   void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override {
-    for (const KeyNumber key : keys_.subspan(first - 1, last - first + 1)) {
+    for (std::uint64_t index = first; index <= last; ++index) {
+      const auto write = [&](std::initializer_list<std::string_view> words) {
+        sender_ ? sender_->begin(pipe, words.size(), index) : pipe.begin(words.size());
+        for (const std::string_view word : words) pipe.word(word);
+      };
+      const KeyNumber key = keys_[index - 1];
       if (!day_) {
-        pipe.command({options_.valkey == Valkey::no ? "PUT" : "SET", KeyText(key).view(),
-                      Record(options_.shape.workload, key, {}).view()});
+        write(
+            {sender_ ? "PUT" : "SET", KeyText(key).view(), Record(options_.shape.workload, key, {}).view()});
       } else if (day_->starts_present(key)) {
-        pipe.command({"PUT", KeyText::varied(key).view(), record_.make(key, {})});
+        write({"PUT", KeyText::varied(key).view(), record_.make(key, {})});
       } else {
-        pipe.command({"REMOVE", KeyText::varied(key).view()});
+        write({"REMOVE", KeyText::varied(key).view()});
       }
     }
   }
@@ -39,6 +48,7 @@ class Loader final : public Writer {
   const Options& options_;
   const TradingDay* day_;
   std::span<const KeyNumber> keys_;
+  std::optional<Sender> sender_;  // None for Valkey.
   TradingRecord record_;
 };
 
@@ -60,20 +70,14 @@ void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumb
     const std::uint64_t due = options.load_rate ? to_seconds(now - start) * *options.load_rate : keys.size();
     if (!loader.step(now, std::min(due, keys.size()))) std::this_thread::sleep_for(50us);
   }
+  loader.finish();
 }
 
-PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
-    : Writer(std::move(setup), once),
-      plan_(plan),
-      client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : ""),
-      encoder_(plan, lane(), client_, once ? claim(client_) : "") {}
-
-void PlanWriter::finish() {
-  if (!client_.empty()) insist({"WRITE", "FORGET", client_});
-}
+PlanWriter::PlanWriter(Setup setup, const Plan& plan)
+    : Writer(std::move(setup), true), plan_(plan), sender_(claim()), encoder_(plan, lane(), sender_) {}
 
 std::uint64_t PlanWriter::room(std::uint64_t in_flight) const {
-  return client_.empty() ? kBatch : std::min(kBatch, kOnceWindow - in_flight);
+  return std::min(kBatch, kOnceWindow - in_flight);
 }
 
 bool PlanWriter::expects(std::string_view error) const {

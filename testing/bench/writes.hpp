@@ -18,9 +18,8 @@ void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumb
 // One lane of the plan, for Tidecast.
 class PlanWriter final : public Writer {
  public:
-  PlanWriter(Setup setup, const Plan& plan, bool once);
-  // Drops this run's ONCE record, which would never expire.
-  void finish() override;
+  PlanWriter(Setup setup, const Plan& plan);
+  void finish() override { release(sender_); }
 
  private:
   std::uint64_t room(std::uint64_t in_flight) const override;
@@ -31,7 +30,7 @@ class PlanWriter final : public Writer {
   bool expects(std::string_view error) const override;
 
   const Plan& plan_;
-  std::string client_;  // Empty without ONCE.
+  const Sender sender_;
   PlanEncoder encoder_;
 };
 

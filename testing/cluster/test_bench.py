@@ -51,7 +51,7 @@ def test_numbered_writers_use_every_client_thread(start_lab):
         return [int((thread / "schedstat").read_text().split()[0]) for thread in threads]
 
     before = processor_times()
-    tidecast("bench", "--dir", lab.dir, "--once", "--connections", 8, "--keys", 100, "--writes", 20000,
+    tidecast("bench", "--dir", lab.dir, "--connections", 8, "--keys", 100, "--writes", 20000,
              "--reads", 100, "--seconds", 1)
     least, most = sorted(now - then for now, then in zip(processor_times(), before))
     assert least > most / 4

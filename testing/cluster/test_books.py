@@ -128,7 +128,7 @@ def test_a_recovered_book_honours_the_numbers_that_it_took_over(start_lab, tmp_p
     tidecast(*RECOVER_ALONE, "--data", folders[0])
     start_voters(lab, folders)
     lab.run("wait", "all")
-    tidecast("bench", "--server", lab.address(5), "--once", "--keys", 100, "--writes", 100,
+    tidecast("bench", "--server", lab.address(5), "--keys", 100, "--writes", 100,
              "--reads", 0, "--seconds", 1)
     own = write(lab, "own")
     assert fates(lab, kept) == {"served"}

@@ -150,7 +150,7 @@ def open_labs(machines, start_labs, tmp_path):
 
 def test_the_benchmark_writes_and_checks_the_nodes_of_three_machines(machines, open_labs):
     servers, login = open_labs
-    load = ("--keys", 2000, "--writes", 2000, "--reads", 2000, "--seconds", 1, "--via", "resp", "--once")
+    load = ("--keys", 2000, "--writes", 2000, "--reads", 2000, "--seconds", 1, "--via", "resp")
     report = json.loads(machines[-1].run(TIDECAST, "bench", *servers, *login, *load, "--json"))
     assert report["writes_per_s"] > 0 and report["reads_per_s"] > 0 and report["wrong_answers"] == 0
 

@@ -136,7 +136,7 @@ def test_the_benchmark_stages_an_event_as_a_user(lab, login, event, figure):
 
 
 def test_the_benchmark_outlives_a_primary_that_stays_dead(lab, login):
-    command = [TIDECAST, "bench", *login("desk"), *"--keys 100 --writes 2000 --reads 0 --once --json".split()]
+    command = [TIDECAST, "bench", *login("desk"), *"--keys 100 --writes 2000 --reads 0 --json".split()]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         eventually(lambda: status(login)["applied_seq"] > 1000)
         lab.run("kill", "primary")

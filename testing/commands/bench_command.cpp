@@ -52,7 +52,6 @@ void add_load(CLI::App& app, Options& options) {
                  "The share of a connection's writes that go to one key")
       ->check(real_range(0.0, 1.0));
   app.add_flag("--sudden", options.sudden, "Go from silence to the full rate in one step");
-  app.add_flag("--once", options.once, "Number the writes with ONCE, so as to survive a change of primary");
   app.add_option("--connections", options.shape.lanes, "Writing connections (8 for trading)")
       ->check(CLI::IsMember({1, 2, 4, 8}));
   add_choice<Load>(app, "--load", options.load,

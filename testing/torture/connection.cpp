@@ -120,6 +120,14 @@ Reply Connection::call(const Command& command) {
   return receive();
 }
 
+Reply Connection::write(const Command& clauses) {
+  Reply ticket = call({"TICKET"});
+  if (ticket.type != '$' || !ticket.text) return ticket;
+  Command command{"WRITE", "TICKET", *ticket.text};
+  command.insert(command.end(), clauses.begin(), clauses.end());
+  return call(command);
+}
+
 Info Connection::info() {
   const Reply reply = call({"INFO"});
   if (reply.type != '$' || !reply.text) throw ConnectionLost("INFO got " + reply.describe());

@@ -62,6 +62,8 @@ class Connection {
   Reply receive();
   void flush();
   Reply call(const Command& command);
+  // The same for WRITE with these clauses, under a new ticket.
+  Reply write(const Command& clauses);
   Info info();
 
  private:

@@ -196,7 +196,7 @@ void Faults::write_aside(const Command& write) {
   Reply reply;
   wait_for(run_, run_.options.recovery, [&] {
     try {
-      reply = run_.connect(run_.primary).call(write);
+      reply = run_.connect(run_.primary).write(write);
     } catch (const ConnectionLost&) {  // NOLINT(bugprone-empty-catch): it is sent again.
     }
     return reply.type == ':';

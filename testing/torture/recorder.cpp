@@ -94,12 +94,12 @@ void apply_load(Run& run, Crew& crew, const std::function<void()>& meanwhile) {
 }
 
 // Sends a write that can safely be applied twice, until it is acknowledged.
-std::uint64_t insist(Run& run, Lane& lane, const Command& write) {
+std::uint64_t insist(Run& run, Lane& lane, const Command& clauses) {
   Reply reply;
   const bool acknowledged = wait_for(run, run.options.recovery, [&] {
     try {
       reply = Connection(run.options.servers[run.primary], run.options.access, 10 * run.options.timeout)
-                  .call(write);
+                  .write(clauses);
     } catch (const ConnectionLost&) {
       return false;
     }
@@ -121,10 +121,10 @@ void audit_and_tidy(Run& run, Crew& crew) {
   }
   wait_for(run, 3 * run.options.timeout);  // The monitor compares the hashes, now that nothing changes.
 
-  Command write{"WRITE"};
+  Command write;
   for (Key key = 0; key < session_head(run.sessions); ++key) {
     write.insert(write.end(), {"REMOVE", key_name(run.name, key)});
-    if (write.size() > kMaxClauses) insist(run, lane, std::exchange(write, {"WRITE"}));
+    if (write.size() >= kMaxClauses) insist(run, lane, std::exchange(write, {}));
   }
   for (std::uint32_t client = 0; client < kOnceWriters; ++client)
     write.insert(write.end(), {"FORGET", run.client_name(client)});

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kLargestBatch = 4000;
 constexpr std::size_t kUsualBatch = 96;
 constexpr std::size_t kMostRepeats = 4;
+constexpr std::size_t kTicketsAtOnce = 1000;
 
 }  // namespace
 
@@ -49,6 +50,7 @@ std::optional<Connection> Writer::find_primary() {
 
 void Writer::converse(Connection& connection, const std::stop_token& stop) {
   if (style_ == Style::sessions) client_ = session_head(run_.sessions++);
+  if (style_ == Style::sessions) stock_tickets(connection);
   if (style_ == Style::once && claim_ == 0) claim_name(connection);
   if (unanswered_.empty() || !unanswered_.front().is_repeat)
     for (; !answered_.empty(); answered_.pop_back()) unanswered_.push_front(std::move(answered_.back()));
@@ -103,6 +105,25 @@ void Writer::claim_name(Connection& connection) {
   lane_.add(std::move(claim));
 }
 
+// Enough for all that can be in flight, since more come only behind those writes' replies.
+void Writer::stock_tickets(Connection& connection) {
+  tickets_.clear();
+  constexpr std::size_t kCalls = 2 * kLargestBatch / kTicketsAtOnce + 1;
+  for (std::size_t call = 0; call < kCalls; ++call)
+    connection.queue({"TICKET", std::to_string(kTicketsAtOnce)});
+  for (std::size_t call = 0; call < kCalls; ++call) keep_tickets(connection.receive());
+  if (spent_ticket_.empty()) return;
+  const Reply copy = connection.call({"WRITE", "TICKET", spent_ticket_, "REMOVE", run_.name});
+  if (copy.is_error("UNKNOWN")) return;
+  lane_.add(
+      complaint(Promise::once, fmt::format("node {} answered {} to a used ticket", node_, copy.describe())));
+}
+
+void Writer::keep_tickets(const Reply& reply) {
+  if (reply.items.size() != kTicketsAtOnce) throw ConnectionLost("TICKET got " + reply.describe());
+  for (const Reply& ticket : reply.items) tickets_.push_back(ticket.text.value_or(""));
+}
+
 void Writer::draw_request() {
   Request& request = unanswered_.emplace_back();
   request.write.client = client_;
@@ -118,8 +139,16 @@ void Writer::send(Connection& connection, Request& request) {
   if (request.live_tries++ == 0) write.sent = lane_.open();
   if (!request.is_repeat) write.node = node_;
   Command command{"WRITE"};
-  if (style_ == Style::once)
+  if (style_ == Style::once) {
     command.insert(command.end(), {"ONCE", name_, std::to_string(write.request), "CLAIM", run_.word(claim_)});
+  } else {
+    require(!tickets_.empty(), "the tickets outlast the writes in flight");
+    request.ticket = std::move(tickets_.front());
+    tickets_.pop_front();
+    command.insert(command.end(), {"TICKET", request.ticket});
+    request.follows_tickets = tickets_.size() % kTicketsAtOnce == 0;
+    if (request.follows_tickets) connection.queue({"TICKET", std::to_string(kTicketsAtOnce)});
+  }
   if (request.as_multi) connection.queue({"MULTI"});
   for (const Clause& clause : write.clauses) {
     if (request.as_multi && &clause == &write.clauses.back())
@@ -131,6 +160,7 @@ void Writer::send(Connection& connection, Request& request) {
 }
 
 Reply Writer::receive(Connection& connection, const Request& request) {
+  if (request.follows_tickets) keep_tickets(connection.receive());
   if (!request.as_multi) return connection.receive();
   for (int before_exec = 0; before_exec < 3; ++before_exec) connection.receive();
   Reply reply = connection.receive();
@@ -155,6 +185,7 @@ void Writer::conclude(const Reply& reply) {
     run_.acknowledged_was_sent = write.sent;
   }
   lane_.add(write);
+  spent_ticket_ = request.ticket;
   if (style_ != Style::once) return;
   request.is_repeat = true;
   answered_.push_back(std::move(request));

@@ -12,7 +12,7 @@ class Writer {
  public:
   enum class Style {
     once,      // Sends each request again until it learns the outcome.
-    sessions,  // Never sends one again: the outcome stays unknown.
+    sessions,  // Uses tickets, and never sends one again: the outcome stays unknown.
   };
 
   Writer(Run& run, Style style, std::uint32_t client, std::uint64_t seed, double writes_per_second);
@@ -23,17 +23,21 @@ class Writer {
  private:
   struct Request {
     Operation write;
+    std::string ticket;
     bool as_multi = false;
-    bool is_repeat = false;  // `write` holds its outcome already.
-    int live_tries = 0;      // Those that were not refused as NOTPRIMARY.
+    bool follows_tickets = false;  // A request for more went just before it.
+    bool is_repeat = false;        // `write` holds its outcome already.
+    int live_tries = 0;            // Those that were not refused as NOTPRIMARY.
   };
 
   std::optional<Connection> find_primary();
   void converse(Connection& connection, const std::stop_token& stop);
   void claim_name(Connection& connection);
+  void stock_tickets(Connection& connection);
+  void keep_tickets(const Reply& reply);
   void draw_request();
   void send(Connection& connection, Request& request);
-  static Reply receive(Connection& connection, const Request& request);
+  Reply receive(Connection& connection, const Request& request);
   // Records the outcome of the oldest request.
   void conclude(const Reply& reply);
   // Records what the node has said of the rest, after NOTPRIMARY or UNKNOWN.
@@ -57,6 +61,8 @@ class Writer {
   std::uint64_t last_sequence_ = 0;
   std::deque<Request> unanswered_;
   std::deque<Request> answered_;  // The last few, to send again to the next primary.
+  std::deque<std::string> tickets_;
+  std::string spent_ticket_;  // Of the last write that got an outcome.
   bool finished_ = false;
 };
 

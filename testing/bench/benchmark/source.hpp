@@ -29,7 +29,7 @@ class Source {
       for (std::size_t index = 0; index < window_.requests(); ++index) {
         const resp::Words words = window_.words(index);
         resp::WriteBuilder::Tally tally;
-        append(requests, builder_.encode(words.subspan(resp::is(words[0], "WRITE")), tally, {}));
+        append(requests, builder_.encode(words.subspan(1), tally, {}));
         input.remove_prefix(window_.bytes(index));
       }
     }
