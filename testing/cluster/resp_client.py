@@ -169,6 +169,10 @@ class Client:
             replies += [self.receive() for _ in batch]
         return replies
 
+    def declare(self, *layouts):
+        """Each is the words of one LAYOUT, as in "limit:? INT". Returns the last one's number."""
+        return [self.call("LAYOUT", *layout.split()) for layout in layouts][-1]
+
     def claim_of(self, name):
         """The claim that holds the name, which it makes if there is none."""
         self.send("CLAIM", name, 0)

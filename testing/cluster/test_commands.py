@@ -33,7 +33,7 @@ def test_clauses_run_in_order_and_reach_a_replica(lab):
 def test_a_failed_guard_names_its_clause_and_applies_nothing(lab):
     client = lab.client(patience=10)
     first = client.call("PUT", "n", int64(1))
-    last = client.call("PUT", "n", int64(2**53))
+    last = client.call("PUT", "n", int64(2**53 - 1))
     for clause, reason in [(("ABSENT", "n"), "exists"), (("PATCH", "none", 0, "x"), "missing"),
                            (("PATCH", "n", 8, "x"), "range"), (("ATMOST", "n", 0, 0), "limit"),
                            (("UNCHANGED", "n", first), "changed")]:

@@ -39,10 +39,10 @@ def test_text_is_refused_with_its_reason_and_left_alone(lab):
         assert "text" in refusal(client, "READINT", "limit", 0)
         assert client.call("READ", "limit")[1] == text.encode()
     digits = int.from_bytes(b"00000000", "little")
-    assert str(2**53) in refusal(client, "PUTINT", "n", digits)
+    assert str(2**53 - 1) in refusal(client, "PUTINT", "n", digits)
     assert refusal(client, *client.once("desk", 5), "PUTINT", "n", 0, "ADD", "n", 0, digits).startswith(
         "GUARD 2 overflow")
-    assert "int64" in refusal(client, "PUTINT", "n", "1.5")
+    assert "whole number" in refusal(client, "PUTINT", "n", "1.5")
     assert "too short" in refusal(client, "READINT", "limit", 4)
     assert refusal(client, "WRITE", "EQUALS", "limit", 0, "2") == "GUARD 0 differs"
 

@@ -6,7 +6,7 @@
 namespace tidecast::torture {
 namespace {
 
-bool is_in_range(std::int64_t number) { return -(1LL << 53) <= number && number <= 1LL << 53; }
+bool is_in_range(std::int64_t number) { return -(1LL << 53) < number && number < 1LL << 53; }
 
 std::optional<std::int64_t> number_at(const std::optional<std::string>& value, std::size_t offset) {
   std::int64_t number = 0;

@@ -27,28 +27,57 @@ Wait Session::room_to_queue(std::size_t bytes) {
   return grant_.covers(std::min(2 * size, Grant::kWholeRequest)) ? Wait::nothing : Wait::memory;
 }
 
-void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {
+// The layouts that refused the write may be outdated, this node may not be the primary, or the write may be a
+// copy that has an outcome. So the sequencer is asked first, and the connection's later requests wait.
+Wait Session::ask_about(const WriteBuilder::Refused& refused, std::span<const std::uint16_t> parts) {
+  context_.submitter.add_alone(writer_, refused.question, writes::Purpose::question, context_.layouts.get());
+  replies_.await(parts);
+  refusal_ = refused.what();
+  return Wait::answers;
+}
+
+// Empty if the write must be built again.
+std::optional<Wait> Session::follow_answer() {
+  if (replies_.awaited() > 0) return Wait::answers;
+  const std::string refusal = std::exchange(refusal_, {});
+  const writes::Status status = replies_.last_outcome().status;
+  if (status == writes::Status::confirmed) fail("{}", refusal);
+  if (status != writes::Status::other_layouts) return Wait::turn;
+  context_.layouts.doubt();
+  return std::nullopt;
+}
+
+Wait Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) try {
+  if (!refusal_.empty()) [[unlikely]] {
+    if (const std::optional<Wait> wait = follow_answer()) return *wait;
+  }
+  if (const Wait wait = room_to_write(); wait != Wait::nothing) return wait;
   WriteBuilder::Tally tally;
-  const Bytes request = context_.builder.encode(clauses, tally, scope_);
+  const Bytes request = context_.builder.encode(clauses, tally, scope_, *context_.layouts.newest());
   check_identity(request, tally.once.has_value());
   writer_.uses_once |= tally.once.has_value();
   context_.submitter.add(writer_, request, tally.forgets);
   replies_.await(parts);
   renew_patience();
+  return Wait::nothing;
+} catch (const WriteBuilder::Refused& refused) {
+  return ask_about(refused, parts);
+}
+
+Wait Session::write_fields(Words words) {
+  if (std::ssize(words) != 3 + 2 * to_number(words[2], "a count of fields", 1, layouts::Layout::kMostFields))
+    fail("ERR wrong number of arguments: give as many names and values as the count says");
+  return write_clause(words);
 }
 
 Wait Session::write(Words words) { return write_clause(spend_ticket(words.subspan(1))); }
 
 Wait Session::write_clause(Words clauses) {
-  if (transaction_ && transaction_->is_in_doubt) refuse_copy();
-  const Wait wait = transaction_ ? room_to_queue(Transaction::size_of(clauses)) : room_to_write();
-  if (wait != Wait::nothing) return wait;
-  if (transaction_) {
-    transaction_->queue_write(clauses, context_.builder, scope_);
-    replies_.next().status("QUEUED");
-  } else {
-    submit_write(clauses, {});
-  }
+  if (!transaction_) return submit_write(clauses, {});
+  if (transaction_->is_in_doubt) refuse_copy();
+  if (const Wait wait = room_to_queue(Transaction::size_of(clauses)); wait != Wait::nothing) return wait;
+  transaction_->queue_write(clauses, context_.builder, scope_, *context_.layouts.newest());
+  replies_.next().status("QUEUED");
   return Wait::nothing;
 }
 
@@ -77,8 +106,7 @@ Wait Session::exec(Words /*words*/) try {
   } else if (transaction_->has_writes()) {
     std::vector<std::string_view>& queued = context_.queued_words;
     transaction_->list_words(queued);
-    wait = room_to_write();
-    if (wait == Wait::nothing) submit_write(queued, transaction_->parts());
+    wait = submit_write(queued, transaction_->parts());
   } else if (transaction_->has_reads()) {
     wait = serve_queued_reads();
   } else {

@@ -178,7 +178,7 @@ Wait Session::start_stream(BackgroundCommand::Job job) {
 }
 
 Wait Session::start_background(BackgroundCommand::Job job, BackgroundCommand::Output output) {
-  if (context_.backgrounds == kMostBackgroundCommands) {
+  if (context_.backgrounds >= kMostBackgroundCommands) {
     fail(
         "ERR busy: {} SNAPSHOT, EXPORT, ONCENAMES, CAPACITY, RETIRE or HANDOVER commands are already running",
         kMostBackgroundCommands);

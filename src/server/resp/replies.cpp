@@ -39,6 +39,9 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
                          outcome.status == writes::Status::fenced ? "unapplied" : "unknown",
                          outcome.number == 0 ? "has no claim" : "is held by another claim");
     case writes::Status::needs_book: return std::string(kNeedsBookError);
+    case writes::Status::layout_changed:
+      return "ERR the layout of one of this write's keys changed while it was on its way, so none of it was "
+             "applied";
     case writes::Status::not_primary: return describe_misdirection(batch.primary, condition);
     default: return "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE";
   }
@@ -63,13 +66,15 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
     const Form form = reach_next_place();
     if (outcome.status != writes::Status::done) {
       failed_guards += outcome.status == writes::Status::guard;
-      out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards));
+      if (!is_internal(outcome.status))
+        out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards));
     } else {
       if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
       form.elements > 0 ? encode_parts(form, outcome.number, out) : out.integer(outcome.number);
     }
     if (form.elements > 0) marks_.consume(form.elements * sizeof(std::uint16_t));
   }
+  last_outcome_ = batch.outcomes.back();
   if (awaited() == 0) release_held(held_.size());
   return failed_guards;
 }

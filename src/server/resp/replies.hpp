@@ -19,13 +19,21 @@ class Replies {
   }
   // The same for a question, whose answer is not a number that this connection was given.
   void await_answer() { keep_place({.question = 1}, {}); }
-  // Fills the oldest places, and returns how many got a failed guard. The table says whether a refusal is the
-  // whole site's.
+  // Fills the oldest places, and returns how many got a failed guard. An outcome that no client sees leaves
+  // its place empty. The table says whether a refusal is the whole site's.
   std::size_t deliver(const WriteBatch& batch, const table::View& table);
 
   std::uint64_t awaited() const { return asked_ - answered_; }
   // The highest number that this connection's writes were given.
   std::uint64_t last_written() const { return last_written_; }
+
+  // Of the last request that was delivered.
+  const writes::Outcome& last_outcome() const { return last_outcome_; }
+  // Replies with a number that later reads must have reached.
+  void give_number(std::uint64_t number) {
+    last_written_ = std::max(last_written_, number);
+    next().integer(number);
+  }
 
   ByteQueue& ready() { return ready_; }
   std::size_t size() const { return ready_.size() + held_.size() + marks_.size(); }
@@ -60,6 +68,7 @@ class Replies {
   std::uint64_t asked_ = 0;
   std::uint64_t answered_ = 0;
   std::uint64_t last_written_ = 0;
+  writes::Outcome last_outcome_;
 };
 
 }  // namespace tidecast::resp

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/grant.hpp"
+#include "layouts/layouts.hpp"
 #include "resp/words.hpp"
 
 namespace tidecast::resp {
@@ -19,8 +20,14 @@ struct Scope {
     if (!writable.empty() && !grants_one(writable, key))
       fail("NOPERM this user may not change {}", quote(key));
   }
+  void check_write(const KeyPattern& keys) const {
+    if (keys.prefix() == keys.text()) return check_write(keys.prefix());
+    if (!writable.empty() && !grants_all_under(writable, keys.prefix()))
+      fail("NOPERM this user may not change every key of {}", quote(keys.text()));
+  }
   void check_read(std::string_view key) const {
-    if (!readable.empty() && !grants_one(readable, key) && !grants_one(writable, key))
+    if (!readable.empty() && !grants_one(readable, key) && !grants_one(writable, key) &&
+        key != layouts::kLayoutsKey)
       fail("NOPERM this user may not read {}", quote(key));
   }
   void check_read_under(std::string_view prefix) const {

@@ -36,7 +36,7 @@ constexpr std::array<Substitute, 16> kSubstitutes{{
     {"SETNX MSETNX", "WRITE DEFAULT key value, or WRITE ABSENT key PUT key value"},
     {"DEL UNLINK GETDEL HDEL", "REMOVE key"},
     {"SETRANGE APPEND", "PATCH key offset bytes"},
-    {"INCR INCRBY DECR DECRBY HINCRBY", "WRITE ONCE client n CLAIM claim ADD key offset delta"},
+    {"INCR INCRBY DECR DECRBY HINCRBY", "WRITE ONCE client n CLAIM claim ADD key field delta"},
     {"WATCH UNWATCH", "WRITE UNCHANGED key seq, followed by the changes"},
     {"WAIT WAITAOF", "READAFTER seq key; a write is replicated before it is answered"},
     {"DBSIZE ROLE", "INFO"},
@@ -84,7 +84,11 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"RELEASE", &Session::release, Role::write, Command::alone, 3, 3, " client claim"},
       {"RECEIPT", &Session::receipt, Role::write, Command::alone, 3, 3, " client n"},
       {"PUTINT", &Session::write_clause, Role::write, Command::anywhere, 3, 3, " key n"},
-      {"PATCHINT", &Session::write_clause, Role::write, Command::anywhere, 4, 4, " key offset n"},
+      {"PATCHINT", &Session::write_clause, Role::write, Command::anywhere, 4, 4, " key field n"},
+      {"PUTFIELDS", &Session::write_fields, Role::write, Command::anywhere, 5, kAny,
+       " key count name value [name value ...]"},
+      {"PATCHFIELDS", &Session::write_fields, Role::write, Command::anywhere, 5, kAny,
+       " key count name value [name value ...]"},
       {"LIST", &Session::list, Role::read, Command::after_all, 3, 4, " prefix cursor [seq]"},
       {"FIND", &Session::find, Role::read, Command::after_all, 2, kAny,
        " [AFTER seq] [FROM key PAGE seq] pattern [part ...]"},
@@ -94,6 +98,9 @@ const Session::Command* Session::find_command(std::string_view verb) {
        " seq key offset [key offset ...]"},
       {"CHANGES", &Session::changes, Role::read, Command::after_all, 2, kAny,
        " cursor [PREFIX prefix]... [WAIT ms] [IMPORTS] [PACKED|RAW]"},
+      {"LAYOUT", &Session::layout, Role::write, Command::after_all, 3, kAny,
+       " [ADOPT] pattern name type [size] ..., or LAYOUT DROP pattern"},
+      {"LAYOUTS", &Session::list_layouts, Role::read, Command::after_all, 1, 1, ""},
       {"PATIENCE", &Session::patience, Role::read, Command::alone, 2, 2, " microseconds"},
       {"PING", &Session::ping, Role::read, Command::alone, 1, 2, " [message]"},
       {"ECHO", &Session::ping, Role::read, Command::alone, 2, 2, " message"},
@@ -202,6 +209,8 @@ Wait Session::reply_ok() {
 
 void Session::drop_request() {
   transaction_.reset();
+  refusal_.clear();
+  declaring_.reset();
   login_.reset();
   consumer_.reset();
   end_waiting_read();

@@ -5,6 +5,7 @@
 #include "resp/arrival.hpp"
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
+#include "resp/declaration.hpp"
 #include "resp/habits.hpp"
 #include "resp/patience.hpp"
 #include "resp/replies.hpp"
@@ -13,8 +14,8 @@
 namespace tidecast::resp {
 
 // The meaning of one client's requests, apart from its socket. session.cpp dispatches them to
-// data_commands.cpp, identity.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp,
-// node_commands.cpp, changes_command.cpp and site_commands.cpp.
+// data_commands.cpp, identity.cpp, layout_commands.cpp, read_commands.cpp, name_commands.cpp,
+// greeting_commands.cpp, node_commands.cpp, changes_command.cpp and site_commands.cpp.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its writer is aligned.
 class Session {
  public:
@@ -72,6 +73,9 @@ class Session {
   Wait write(Words words);
   Wait write_clause(Words clauses);
   Wait ticket(Words words);
+  Wait write_fields(Words words);
+  Wait layout(Words words);
+  Wait list_layouts(Words words);
   Wait last_once(Words words);
   Wait claim(Words words);
   Wait release(Words words);
@@ -120,6 +124,11 @@ class Session {
     std::optional<Tenures> before;
   };
 
+  struct Declaring {
+    Declaration declaration;
+    KnownLayouts::Shared layouts{};  // What the sequencer was last asked to confirm, or null.
+  };
+
   Wait answer_site(std::string_view question);
   // Returns the clauses that follow the ticket, if there is one. All three throw an Error for the client.
   Words spend_ticket(Words clauses);
@@ -128,7 +137,13 @@ class Session {
   Wait room_to_write();
   Wait obstacle_to_writing() const;
   Wait room_to_queue(std::size_t bytes);
-  void submit_write(Words clauses, std::span<const std::uint16_t> parts);
+  Wait submit_write(Words clauses, std::span<const std::uint16_t> parts);
+  Wait ask_about(const WriteBuilder::Refused& refused, std::span<const std::uint16_t> parts);
+  std::optional<Wait> follow_answer();
+  Wait advance_declaration(Words words);
+  Wait submit_for_layouts(std::span<const writes::Clause> clauses, writes::Purpose purpose,
+                          const KnownLayouts::Shared& basis);
+  Wait start_scan(const std::shared_ptr<Declaration::Scan>& scan);
   Wait submit_for_name(const writes::Clause& clause);
   Wait read_or_queue(SequenceNumber after, Reader::Ranges ranges);
   Wait serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
@@ -177,6 +192,8 @@ class Session {
   bool has_spent_ticket_ = false;              // Likewise.
   std::unique_ptr<WaitingRead> waiting_read_;  // Of the request that is to be offered again.
   std::optional<Transaction> transaction_;
+  std::string refusal_;  // Of the write that is to be offered again, once the sequencer has answered.
+  std::unique_ptr<Declaring> declaring_;  // For the LAYOUT that is to be offered again.
   std::shared_ptr<RetireOrder> retire_order_;
   std::unique_ptr<BackgroundCommand> background_;
   std::size_t large_read_bytes_ = 0;          // Charged to the budget, if the background command is a read.

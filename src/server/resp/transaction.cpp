@@ -19,9 +19,13 @@ struct Bounds {
 
 }  // namespace
 
-void Transaction::queue_write(Words clauses, WriteBuilder& builder, const Scope& scope) {
+void Transaction::queue_write(Words clauses, WriteBuilder& builder, const Scope& scope,
+                              const layouts::Layouts& layouts) {
   if (has_reads()) reject_mixture();
-  builder.encode(clauses, tally_, scope);
+  try {
+    builder.encode(clauses, tally_, scope, layouts);
+  } catch (const WriteBuilder::Refused&) {  // NOLINT(bugprone-empty-catch): only the layouts at EXEC count.
+  }
   const std::size_t start = size();
   keep(clauses);
   sum_from(start);

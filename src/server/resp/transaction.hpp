@@ -14,7 +14,7 @@ class Transaction {
  public:
   explicit Transaction(Memory& memory) : words_(memory) {}
 
-  void queue_write(Words clauses, WriteBuilder& builder, const Scope& scope);
+  void queue_write(Words clauses, WriteBuilder& builder, const Scope& scope, const layouts::Layouts& layouts);
   void queue_read(SequenceNumber after, Reader::Ranges ranges);
   void queue_select();
   // What queueing them adds to size().

@@ -12,10 +12,10 @@ TEST(Transaction, AWriteThatWasDamagedWhileItWasGatheredIsRefused) {
   WriteBuilder builder;
   Transaction transaction(memory);
   std::vector<std::string_view> words;
-  transaction.queue_write(std::array<std::string_view, 3>{"PUT", "limit", "1000"}, builder, {});
+  transaction.queue_write(std::array<std::string_view, 3>{"PUT", "limit", "1000"}, builder, {}, {});
   transaction.list_words(words);
   flip(words.at(2));
-  transaction.queue_write(std::array<std::string_view, 2>{"ABSENT", "halt"}, builder, {});
+  transaction.queue_write(std::array<std::string_view, 2>{"ABSENT", "halt"}, builder, {}, {});
   EXPECT_THROW(transaction.list_words(words), Error);
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "layouts/layouts.hpp"
 #include "resp/scope.hpp"
 #include "resp/sequence_word.hpp"
 #include "writes/request.hpp"
@@ -15,19 +16,38 @@ class WriteBuilder {
   // What a write holds so far. A transaction carries it from one command to the next.
   struct Tally {
     std::size_t clauses = 0;
+    std::size_t further_fields = 0;  // Among those, the fields of a PATCHFIELDS after its first.
     std::size_t bytes = 0;
     std::size_t forgets = 0;
     std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
   };
 
+  // The layouts refuse a write that is otherwise in order. The tally has all of it.
+  struct Refused : Error {
+    Refused(const std::string& why, Bytes request) : Error(why), question(request) {}
+    Bytes question;  // The request for a Purpose::question, valid until the next call.
+  };
+
   explicit WriteBuilder(BookCheck books = {});
 
   // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
-  Bytes encode(Words words, Tally& tally, const Scope& scope);
+  Bytes encode(Words words, Tally& tally, const Scope& scope, const layouts::Layouts& layouts = no_layouts());
   const BookCheck& books() const { return books_; }
 
  private:
+  class Build;
+  // A clause is hashed as it was sent. Then it gets the offset of the field that it named, or for UNCHANGED a
+  // number that no write has.
+  struct Amendment {
+    std::byte* clause;
+    std::uint32_t offset;
+  };
+
+  static const layouts::Layouts& no_layouts();
+
   BookCheck books_;
+  std::vector<Amendment> amendments_;  // Room for one in each clause.
+  std::string record_, refusal_;
   std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
 };
 

@@ -103,6 +103,11 @@ const Field* Layout::field_over(std::uint32_t offset) const {
   return offset - field.offset < field.size ? &field : nullptr;
 }
 
+bool Layout::takes_any_bytes(std::uint32_t offset, std::size_t size) const {
+  const Field* const field = field_over(offset);
+  return field && field->type == Type::bytes && offset - field->offset + size <= field->size;
+}
+
 bool Layout::is_start_of(const Layout& later) const {
   return pattern_.text() == later.pattern_.text() && is_one_number_ == later.is_one_number_ &&
          std::ranges::mismatch(fields_, later.fields_).in1 == fields_.end();

@@ -72,6 +72,9 @@ class Layout {
   // The field that has that byte of a record, or null.
   const Field* field_over(std::uint32_t offset) const;
 
+  // Whether those bytes of a record lie within one BYTES field, so that any may be written there.
+  bool takes_any_bytes(std::uint32_t offset, std::size_t size) const;
+
   // Whether `later` has the same pattern and these fields, and perhaps more after them.
   bool is_start_of(const Layout& later) const;
 

@@ -111,4 +111,10 @@ Layouts Layouts::without(std::string_view pattern) const {
   return of(std::move(layouts));
 }
 
+std::shared_ptr<const Layouts> decode(std::optional<std::string_view> entry) try {
+  return std::make_shared<const Layouts>(entry);
+} catch (const Error&) {
+  return std::make_shared<const Layouts>();
+}
+
 }  // namespace tidecast::layouts

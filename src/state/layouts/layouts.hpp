@@ -5,6 +5,8 @@
 // words`.
 #pragma once
 
+#include <memory>
+
 #include "layouts/layout.hpp"
 
 namespace tidecast::layouts {
@@ -61,5 +63,9 @@ class Layouts {
   std::string entry_;
   Version version_ = Version::none;
 };
+
+// The same as the constructor, but a value that LAYOUT did not write holds no layouts. Before there were
+// layouts, anyone could use that key.
+std::shared_ptr<const Layouts> decode(std::optional<std::string_view> entry);
 
 }  // namespace tidecast::layouts

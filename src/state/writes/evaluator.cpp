@@ -1,9 +1,13 @@
 #include "writes/evaluator.hpp"
 
+#include <ranges>
+
+#include "base/error.hpp"
+
 namespace tidecast::writes {
 
 void Evaluator::start(const Requests& requests, std::span<const Finding> findings, std::uint64_t room,
-                      std::span<Sum> sums) {
+                      std::span<Sum> sums, table::Arena& lengthened) {
   const std::size_t steps = requests.draft.steps.size();
   steps_ = requests.draft.steps.data();
   slots_ = requests.draft.slots.data();
@@ -13,6 +17,7 @@ void Evaluator::start(const Requests& requests, std::span<const Finding> finding
   most_growth_ = 0;
   room_ = room;
   sums_ = sums.data();
+  lengthened_ = &lengthened;
   take_back(0);
   if (effects_.size() >= steps) return;
   effects_.resize(steps);
@@ -61,7 +66,9 @@ Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attemp
   }
 
   switch (step.verb) {
-    case Verb::set_default: return {};
+    case Verb::set_default:
+      if (size < step.number) lengthen(index, size, attempt);
+      return {};
     case Verb::remove: replace(index, size, nullptr, Finding::kMissing, attempt); return {};
     case Verb::absent: return {GuardReason::exists};
     case Verb::unchanged: {
@@ -72,6 +79,28 @@ Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attemp
     }
     default: return {std::int64_t{slot.offset} + slot.size > size ? GuardReason::range : check_equal(step)};
   }
+}
+
+// The value keeps its `size` bytes, and gets the rest from the default.
+void Evaluator::lengthen(Index index, std::int32_t size, Attempt& attempt) {
+  const Draft::Step& step = steps_[index];
+  const Draft::Slot& slot = slots_[step.slot];
+  require(step.number <= slot.size, "a default is as long as it makes a value");
+  std::byte* const value = lengthened_->take(slot.size);
+  std::copy_n(requests_ + step.operand, slot.size, value);
+
+  std::vector<Index> patches;
+  Index last = last_effect(step.earlier);
+  for (; last != Draft::kNone && slots_[steps_[last].slot].need == Draft::Need::word;
+       last = last_effect(steps_[last].earlier))
+    patches.push_back(last);
+  std::copy_n(last != Draft::kNone ? effects_[last].bytes : found_[step.slot].bytes, size, value);
+  for (const Index patch : std::views::reverse(patches)) {
+    const Draft::Slot& changed = slots_[steps_[patch].slot];
+    std::copy_n(effects_[patch].bytes, changed.size, value + changed.offset);
+  }
+  replace(index, size, value, static_cast<std::int32_t>(slot.size), attempt);
+  attempt.differs = true;
 }
 
 GuardReason Evaluator::check_equal(const Draft::Step& step) const {

@@ -18,7 +18,8 @@ TEST(Evaluator, NeedsOnlyTheFindingsAndLeavesTheDraftAlone) {
   const std::array findings{Finding{.word = 100, .size = 16}};
   std::array<Sum, 6> sums;
   Evaluator evaluator;
-  evaluator.start(requests, findings, 0, sums);
+  table::Arena lengthened;
+  evaluator.start(requests, findings, 0, sums, lengthened);
   for (Draft::Index step = 0; step < 6; step += 2) {
     Attempt attempt{.by = {step + 1U}};
     const std::size_t kept = evaluator.changes().size();

@@ -40,7 +40,7 @@ void Lookahead::reach(std::span<const Draft::Slot> slots, const std::byte* bytes
       add({bytes + slot.key + slot.key_size, slot.size + sizeof slot.size});
     // A put or a removal verifies the whole entry, whose size is not known yet.
     constexpr std::size_t kUsualValue = 7 * kCacheLine;
-    if (slot.guess != 0 && slot.need != Draft::Need::size)
+    if (slot.guess != 0 && slot.need != Draft::Need::size && slot.need != Draft::Need::start)
       add({start_ + slot.guess + table::Touch::start_of(slot.key_size, slot.offset),
            slot.need == Draft::Need::entry ? kUsualValue : slot.size});
   }

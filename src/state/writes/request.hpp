@@ -51,6 +51,9 @@ constexpr std::uint64_t kAnyTime = ~0ULL;
 // forget may both be from then, when forgets left no marks.
 constexpr std::uint32_t kBareSince = 1;
 
+// The `number` of a patch that is part of the same clause, to the client, as the patch before it.
+constexpr std::int64_t kFurtherField = 1;
+
 // EQUALS is for flags, states and tags. It reads eight bytes at a time on the thread that decides every
 // write.
 constexpr std::size_t kMaxEqualsBytes = 64;
@@ -60,8 +63,10 @@ struct Clause {
   std::string_view key;      // Or the client's name.
   std::string_view bytes;    // put, set_default, patch, equals.
   std::uint32_t offset = 0;  // patch, equals, and those that read an int64.
-  std::int64_t number = 0;   // The delta, the limit, the sequence number, the request number or a token.
-  std::uint64_t claim = 0;   // once, claim, release.
+  // The delta, the limit, the sequence number, the request number or a token. A set_default gives a value
+  // that is shorter than this the rest of its bytes.
+  std::int64_t number = 0;
+  std::uint64_t claim = 0;  // once, claim, release.
   // A claim from none is refused if the name may have been forgotten after this write.
   std::uint64_t since = kAnyTime;
 };
@@ -97,7 +102,13 @@ enum class Status : std::uint8_t {
   outdated,           // A claim's `since` has not been given out. The name has no holder at write `number`.
   outdated_in_doubt,  // It is too old instead, so an earlier copy may have been applied and forgotten.
   needs_book,
+  layout_changed,  // One of its keys no longer has the layout that the write was built with.
+  // These answer a batch that asks about its layouts, or declares new ones. No client sees them.
+  confirmed,      // They are in force at write `number`.
+  other_layouts,  // Its basis is not in force, so nothing was done.
 };
+
+constexpr bool is_internal(Status status) { return status >= Status::confirmed; }
 
 enum class GuardReason : std::uint8_t {
   none,

@@ -150,6 +150,10 @@ class Model {
     if (clause.verb == Verb::put || (clause.verb == Verb::set_default && !exists)) {
       state.values[key] = {std::string(clause.bytes), last_ + 1};
     }
+    if (clause.verb == Verb::set_default && std::ssize(state.values[key].bytes) < clause.number) {
+      Value& value = state.values[key];
+      value = {value.bytes + std::string(clause.bytes.substr(value.bytes.size())), last_ + 1};
+    }
     if (clause.verb == Verb::remove) state.values.erase(key);
     if (clause.verb == Verb::forget) state.forget(key);
     if (clause.verb == Verb::absent && exists) return GuardReason::exists;

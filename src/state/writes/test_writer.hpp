@@ -77,11 +77,18 @@ class Writer {
         case 0: return remove(name);
         case 1: return absent(name);
         case 2: return random_.chance(0.2) ? forget(client()) : remove(name);
-        case 3: return set_default(name, keep(bytes(random_.below(largest_))));
+        case 3: return any_default(name, keep(bytes(random_.below(largest_))));
         default: return put(name, keep(bytes(random_.chance(0.1) ? 0 : random_.below(largest_))));
       }
     }
     return on_value(name, exists ? found->second.bytes : "", model.last());
+  }
+
+  // Some lengthen a shorter value, and some only a much shorter one.
+  static Clause any_default(std::string_view name, std::string_view value) {
+    const std::int64_t size = std::ssize(value);
+    return {Verb::set_default, name, value, 0,
+            std::array<std::int64_t, 4>{0, size, size, size / 2}[size % 4]};
   }
 
   // Few offsets, so that an integer is often compared with itself.

@@ -29,15 +29,33 @@ class WriteEncoder {
     store_at<std::uint32_t>(last_ + offsetof(ClauseHead, bytes_size), end_ - bytes);
   }
 
+  // The clause that was added last.
+  std::byte* last() const { return last_; }
+
+  // The write's hash will cover `words` in place of the clauses that `add_clauses` adds.
+  void add_as(std::string_view verb, std::span<const std::string_view> words, auto add_clauses) {
+    if (end_ != start_ && EncodedClause(start_).verb() == Verb::once) {
+      seed_ = hash_with(to_bytes(verb), hash_with(unhashed(), seed_));
+      for (const std::string_view word : words) seed_ = hash_with(to_bytes(word), seed_);
+    }
+    add_clauses();
+    hashed_ = end_;
+  }
+
   Bytes finish() {
     if (end_ == start_) add({.verb = kNoClauses});
     store_at<std::uint8_t>(last_ + offsetof(ClauseHead, ends_request), 1);
-    if (const EncodedClause first(start_); first.verb() == Verb::once)
-      store_at(start_, BodyHash::of(Bytes(first.end(), end_ - first.end())).bits);
+    if (EncodedClause(start_).verb() == Verb::once)
+      store_at(start_, hashed_ ? hash_with(unhashed(), seed_) : BodyHash::of(unhashed()).bits);
     return {start_, end_};
   }
 
  private:
+  Bytes unhashed() const { return {hashed_ ? hashed_ : EncodedClause(start_).end(), end_}; }
+  [[gnu::noinline]] static std::uint64_t hash_with(Bytes bytes, std::uint64_t seed) {
+    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  }
+
   [[gnu::always_inline]] static std::byte* put_bytes(const Clause& clause, std::byte* at) {
     if (!names_client(clause.verb)) return copy_short(to_bytes(clause.bytes), at);
     if (clause.verb == Verb::forget) return copy_short(bytes_of(client_id(clause.key)), at);
@@ -46,6 +64,8 @@ class WriteEncoder {
   }
 
   std::byte *start_, *last_, *end_;
+  const std::byte* hashed_ = nullptr;  // If not null, `seed_` stands for all before it.
+  std::uint64_t seed_ = 0;
 };
 
 }  // namespace tidecast::writes
