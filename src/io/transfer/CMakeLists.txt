@@ -1,1 +1,1 @@
-tidecast_layer(transfer USES base frame log table snapshot disk LIBS spdlog::spdlog_header_only)
+tidecast_layer(transfer USES base frame log table snapshot disk LIBS ${TIDECAST_SPDLOG})

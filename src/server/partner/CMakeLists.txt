@@ -1,1 +1,1 @@
-tidecast_layer(partner USES base site config client LIBS spdlog::spdlog_header_only)
+tidecast_layer(partner USES base site config client LIBS ${TIDECAST_SPDLOG})

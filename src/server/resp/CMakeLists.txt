@@ -1,7 +1,7 @@
 find_package(OpenSSL REQUIRED)
 find_package(simdjson REQUIRED)
 tidecast_layer(resp USES base layouts table writes snapshot site config feed LIBS OpenSSL::SSL simdjson::simdjson
-               spdlog::spdlog_header_only)
+               ${TIDECAST_SPDLOG})
 
 if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)
   add_test(NAME resp_benchmark_runs COMMAND resp_benchmark --brief)

@@ -36,10 +36,9 @@ bool Audit::has_room(Instant now) {
   return now - *crowded_since_ > kLongestHold;
 }
 
-void Audit::record(spdlog::level::level_enum level, std::string_view line, const std::string& deed,
-                   Address peer) {
+void Audit::record(Level level, std::string_view line, const std::string& deed, Address peer) {
   const std::lock_guard lock(mutex_);
-  if (!is_crowded()) return log_->log(level, line);
+  if (!is_crowded()) return log_->log(level == Level::info ? spdlog::level::info : spdlog::level::warn, line);
   const std::string address = peer.to_string();
   const std::string by_host = deed + " from " + address.substr(0, address.rfind(':'));
   const bool has_place = counts_.size() < kMostCountsByHost || counts_.contains(by_host);

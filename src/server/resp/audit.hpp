@@ -1,13 +1,20 @@
 #pragma once
 
-#include <spdlog/async_logger.h>
-
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 
 #include "base/address.hpp"
 #include "base/clock.hpp"
+
+// Its headers would double the time to compile each file of this layer.
+namespace spdlog {
+class logger;
+namespace details {
+class thread_pool;
+}
+}  // namespace spdlog
 
 namespace tidecast::resp {
 
@@ -15,6 +22,8 @@ namespace tidecast::resp {
 // so these have a queue of their own, which never overflows. Any thread.
 class Audit {
  public:
+  enum class Level : std::uint8_t { info, warning };
+
   Audit();
   ~Audit();
 
@@ -23,7 +32,7 @@ class Audit {
   bool has_room(Instant now);
   // Logs `line`. While the log has stopped, it only counts each `deed` for each host, so a deed may name
   // users and commands, but no other words of a client's.
-  void record(spdlog::level::level_enum level, std::string_view line, const std::string& deed, Address peer);
+  void record(Level level, std::string_view line, const std::string& deed, Address peer);
   // Logs those counts, and that of the node's dropped lines, once the log moves again.
   void catch_up();
 

@@ -29,7 +29,7 @@ bool Session::log_in(std::string_view user, std::string_view password) {
     // A name that is not a user's may be a mistyped password.
     const bool is_known = passwords->role_of(user) != Role::none;
     const std::string who = is_known ? "user " + quote(user) : "an unknown user";
-    context_.services.audit.record(spdlog::level::warn,
+    context_.services.audit.record(Audit::Level::warning,
                                    fmt::format("a login failed from {}, for {}", peer_.to_string(), who),
                                    "a login failed for " + who, peer_);
     if (is_barred)
@@ -43,7 +43,7 @@ bool Session::log_in(std::string_view user, std::string_view password) {
   password_ = password;
   scope_ = passwords->scope_of(user);
   const std::string deed = fmt::format("user {} logged in", quote(user));
-  context_.services.audit.record(spdlog::level::info, deed + " from " + peer_.to_string(), deed, peer_);
+  context_.services.audit.record(Audit::Level::info, deed + " from " + peer_.to_string(), deed, peer_);
   return true;
 }
 
@@ -54,7 +54,7 @@ bool Session::log_command(Words words) {
   const std::string deed = fmt::format("user {} runs {}", quote(writer_.user), words[0]);
   std::string line = deed;
   for (const std::string_view word : words.subspan(1)) line += " " + quote(word);
-  context_.services.audit.record(spdlog::level::info, line + " from " + peer_.to_string(), deed, peer_);
+  context_.services.audit.record(Audit::Level::info, line + " from " + peer_.to_string(), deed, peer_);
   return is_logged_ = true;
 }
 
