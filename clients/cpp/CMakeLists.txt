@@ -27,6 +27,8 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/state/groups/pattern.cpp
   ${root}/src/state/groups/reader_find.cpp
   ${root}/src/state/groups/region.cpp
+  ${root}/src/state/layouts/field_reader.cpp
+  ${root}/src/state/layouts/fields.cpp
   ${root}/src/state/layouts/layout.cpp
   ${root}/src/state/layouts/layouts.cpp
   ${root}/src/state/table/entry_check.cpp
@@ -36,6 +38,7 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/state/table/lister.cpp
   ${root}/src/state/table/mapped_table.cpp
   ${root}/src/state/table/reader.cpp
+  ${root}/src/state/table/reader_fields.cpp
   ${root}/src/state/table/verify.cpp
   ${root}/src/state/table/viewer.cpp)
 add_library(tidecast::tidecast ALIAS tidecast_library)

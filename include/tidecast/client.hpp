@@ -67,6 +67,18 @@ class Client : public ReadForms<Client> {
   // It is for a task that moves between threads, and one at a time may use it. It may outlive this object.
   Client session();
 
+  // Gives the keys that match `pattern` named fields, as declare("account:?", "limit INT state TEXT 8") does,
+  // or adds fields at the end of their layout. It is safe to repeat, and returns a number at which it holds.
+  // Throws std::runtime_error with the node's refusal, as when such keys exist already. The node scans its
+  // table first, which must take less than `timeout`.
+  SequenceNumber declare(std::string_view pattern, std::string_view fields);
+  // The same over keys that exist, if all their values fit. Audit those first, with `tidecast layout check`.
+  SequenceNumber adopt(std::string_view pattern, std::string_view fields);
+  // Only while no key matches.
+  SequenceNumber drop_layout(std::string_view pattern);
+  // The active layouts, each as its pattern and fields. Throws Unavailable if the read is refused.
+  std::vector<std::string> layouts();
+
   // submit(), then next(). Throws std::logic_error if other writes are pending.
   [[nodiscard]] Outcome write(const Write& write);
 
@@ -98,8 +110,13 @@ class Client : public ReadForms<Client> {
   [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   // The same for chosen bytes of each value.
   [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
+  // As in Reader. The fields and records of a thread end with it.
+  [[nodiscard]] FieldReading read_fields_after(SequenceNumber sequence, Fields fields);
+  [[nodiscard]] RecordReading read_records_after(SequenceNumber sequence, Keys keys);
   using ReadForms::read_after;
+  using ReadForms::read_fields_after;
   using ReadForms::read_ranges_after;
+  using ReadForms::read_records_after;
 
   // As Reader::list(), and no older than sequence().
   [[nodiscard]] Listing list(std::string_view prefix, ListCursor cursor);
@@ -110,6 +127,14 @@ class Client : public ReadForms<Client> {
   [[nodiscard]] GroupPage find(std::string_view pattern, std::initializer_list<std::string_view> parts,
                                std::string_view cursor = {}, SequenceNumber after = 0) {
     return find(pattern, Keys(parts.begin(), parts.size()), cursor, after);
+  }
+  // The same with their fields, which takes a second round trip.
+  [[nodiscard]] RecordPage find_records(std::string_view pattern, Keys parts, std::string_view cursor = {},
+                                        SequenceNumber after = 0);
+  [[nodiscard]] RecordPage find_records(std::string_view pattern,
+                                        std::initializer_list<std::string_view> parts,
+                                        std::string_view cursor = {}, SequenceNumber after = 0) {
+    return find_records(pattern, Keys(parts.begin(), parts.size()), cursor, after);
   }
 
   // These three wait for a node, and the last two for a snapshot or a file to load. They throw FeedBroken and

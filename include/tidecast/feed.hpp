@@ -88,8 +88,12 @@ class Mirror : public ReadForms<Mirror> {
   // State no older than `sequence`, for which it waits up to the staleness bound.
   [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
+  [[nodiscard]] FieldReading read_fields_after(SequenceNumber sequence, Fields fields);
+  [[nodiscard]] RecordReading read_records_after(SequenceNumber sequence, Keys keys);
   using ReadForms::read_after;
+  using ReadForms::read_fields_after;
   using ReadForms::read_ranges_after;
+  using ReadForms::read_records_after;
 
   // As Reader::list(), but a cursor holds only for this mirror, and until that starts again from a
   // snapshot. An empty prefix gives all the keys that it has.
@@ -124,6 +128,10 @@ class ChangeFeed {
   [[nodiscard]] std::optional<Event<Change>> next(
       std::chrono::microseconds timeout = std::chrono::microseconds::max());
 
+  // The fields that a change of the last write sets. Its key has no layout if the write is older than that.
+  // The first call asks a node for the layouts, and may throw Unavailable. Valid as long as the write.
+  [[nodiscard]] Record record(const Change& change);
+
   // For going on after all that next() has given. It also moves while next() gives nothing.
   std::string cursor() const;
   // The number in that cursor.
@@ -156,6 +164,10 @@ class ValueFeed {
   // The state at cursor(), however old that is: what a new consumer starts from. It is never refused. Start
   // with `page` 0, and go on with the result's `cursor` until that is 0. Valid until the feed's next call.
   [[nodiscard]] Contents contents(std::uint64_t page);
+
+  // The fields of a value from the last write or from contents(), by the layouts at cursor(). Valid until the
+  // feed's next write.
+  [[nodiscard]] Record record(std::string_view key, std::optional<std::string_view> value);
 
   // Other threads may read it. Save it only when the program has stored a cursor after the last write.
   Mirror& mirror();

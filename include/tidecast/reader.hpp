@@ -11,6 +11,7 @@
 #include <span>
 #include <string_view>
 
+#include "tidecast/fields.hpp"
 #include "tidecast/sequence_number.hpp"
 
 namespace tidecast {
@@ -23,7 +24,7 @@ enum class Refusal : std::uint8_t {
   stale,      // The node cannot prove that it is within the staleness bound.
   behind,     // The node has not reached the number passed.
   discarded,  // The number passed was given up after a power cut, a promotion, a restore or a recovery.
-  invalid,    // Too many keys, a key that is too long, a number that needs its book, or an outdated cursor.
+  invalid,    // The request is wrong, as in having too many keys, an undeclared field or an outdated cursor.
   no_index,   // Only from find(): the node lacks that pattern, or has had no room for that group.
 };
 
@@ -79,13 +80,51 @@ struct GroupPage : Reading {
   std::string_view cursor;  // For the next call, on any node. Empty after the last page.
 };
 
-// The short forms of read_after() and read_ranges_after(), which Reader and Client share. With no keys, they
-// tell whether the node serves, and at which number.
+// One read of a batch: the arguments of read_fields_after().
+struct FieldQuery {
+  std::span<const Field> fields;
+  SequenceNumber after{};
+};
+
+// It has no `values`. A name that is not declared at the read's number is refused as invalid, for the reason
+// "no_layout" or "no_field".
+struct FieldReading : Reading {
+  std::span<const FieldValue> fields;
+};
+
+// In both, each value also has a record. That of a key with no layout has no fields.
+struct RecordReading : Reading {
+  std::span<const Record> records;
+};
+struct RecordPage : GroupPage {
+  std::span<const Record> records;
+};
+
+// The short forms of the reads that Reader, Client and Mirror share. With no keys, they tell whether the node
+// serves, and at which number.
 template <class Source>
 class ReadForms {
  public:
   using Keys = std::span<const std::string_view>;
   using Ranges = std::span<const Range>;
+  using Fields = std::span<const Field>;
+
+  [[nodiscard]] FieldReading read_fields(Fields fields) { return source().read_fields_after(0, fields); }
+  [[nodiscard]] FieldReading read_fields(std::initializer_list<Field> fields) {
+    return read_fields_after(0, fields);
+  }
+  [[nodiscard]] FieldReading read_fields_after(SequenceNumber sequence, std::initializer_list<Field> fields) {
+    return source().read_fields_after(sequence, Fields(fields.begin(), fields.size()));
+  }
+
+  [[nodiscard]] RecordReading read_records(Keys keys) { return source().read_records_after(0, keys); }
+  [[nodiscard]] RecordReading read_records(std::initializer_list<std::string_view> keys) {
+    return read_records_after(0, keys);
+  }
+  [[nodiscard]] RecordReading read_records_after(SequenceNumber sequence,
+                                                 std::initializer_list<std::string_view> keys) {
+    return source().read_records_after(sequence, Keys(keys.begin(), keys.size()));
+  }
 
   [[nodiscard]] Reading read(Keys keys) { return source().read_after(0, keys); }
   [[nodiscard]] Reading read(std::initializer_list<std::string_view> keys) { return read_after(0, keys); }
@@ -121,12 +160,19 @@ class Reader : public ReadForms<Reader> {
   [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   // The same, but it copies only the bytes asked for. A key may have several ranges.
   [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
+  // The same for fields, by the layouts of the number that is read. It copies only those.
+  [[nodiscard]] FieldReading read_fields_after(SequenceNumber sequence, Fields fields);
+  // The same for all the fields of these keys.
+  [[nodiscard]] RecordReading read_records_after(SequenceNumber sequence, Keys keys);
   using ReadForms::read_after;
+  using ReadForms::read_fields_after;
   using ReadForms::read_ranges_after;
+  using ReadForms::read_records_after;
 
   // Makes many reads, with their cache misses overlapped, and returns one Reading for each. Each has its own
   // number or refusal. They all begin when the call does, and share one patience.
   [[nodiscard]] std::span<const Reading> read_batch(std::span<const Query> queries);
+  [[nodiscard]] std::span<const FieldReading> read_fields_batch(std::span<const FieldQuery> queries);
 
   // A page of the keys that start with `prefix`. Start with cursor 0, and go on until it is 0 again. A key
   // that exists throughout is listed exactly once.
@@ -140,6 +186,14 @@ class Reader : public ReadForms<Reader> {
   [[nodiscard]] GroupPage find(std::string_view pattern, std::initializer_list<std::string_view> parts,
                                std::string_view cursor = {}, SequenceNumber after = 0) {
     return find(pattern, Keys(parts.begin(), parts.size()), cursor, after);
+  }
+  // The same with their fields.
+  [[nodiscard]] RecordPage find_records(std::string_view pattern, Keys parts, std::string_view cursor = {},
+                                        SequenceNumber after = 0);
+  [[nodiscard]] RecordPage find_records(std::string_view pattern,
+                                        std::initializer_list<std::string_view> parts,
+                                        std::string_view cursor = {}, SequenceNumber after = 0) {
+    return find_records(pattern, Keys(parts.begin(), parts.size()), cursor, after);
   }
 
   // Sleeps until one of `keys` does not have its value in `values`, or their read is refused, and returns

@@ -1,7 +1,11 @@
 // One atomic write, and what became of it.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -13,6 +17,19 @@ namespace client {
 class Pipeline;
 }
 
+// What a write gives one field: an integer, or else text or bytes.
+struct NamedValue {
+  NamedValue(std::string_view field, std::string_view text_or_bytes) : name(field), data(text_or_bytes) {}
+  // No fraction is cut off, and no large unsigned number wraps round.
+  template <std::integral Integer>
+  NamedValue(std::string_view field, Integer integer)
+      : name(field), number(integer > 0 && static_cast<std::int64_t>(integer) < 0 ? INT64_MAX : integer) {}
+
+  std::string_view name;
+  std::optional<std::int64_t> number;
+  std::string_view data;
+};
+
 // Clauses that run in order, all or none. It copies its arguments. The node checks the limits on size.
 class Write {
  public:
@@ -23,29 +40,60 @@ class Write {
   Write(Write&& other) noexcept;
   Write& operator=(Write&& other) noexcept;
 
+  using Values = std::span<const NamedValue>;
+
+  // For keys with a layout. put_fields() names every field, but may leave out those that were added last.
+  Write& put_fields(std::string_view key, Values values);
+  // Makes the record if the key is missing, and otherwise gives it only the fields that it lacks.
+  Write& put_default_fields(std::string_view key, Values values);
+  Write& patch_fields(std::string_view key, Values values);
+  Write& put_fields(std::string_view key, std::initializer_list<NamedValue> values) {
+    return put_fields(key, Values(values));
+  }
+  Write& put_default_fields(std::string_view key, std::initializer_list<NamedValue> values) {
+    return put_default_fields(key, Values(values));
+  }
+  Write& patch_fields(std::string_view key, std::initializer_list<NamedValue> values) {
+    return patch_fields(key, Values(values));
+  }
+  // For a layout that is one number, whose field is called "value".
+  Write& put_int(std::string_view key, std::int64_t value);
+  Write& put_default_int(std::string_view key, std::int64_t value);
+  // For an INT field.
+  Write& patch_int(std::string_view key, std::string_view field, std::int64_t value);
+  Write& add(std::string_view key, std::string_view field, std::int64_t delta);
+
+  // For keys with no layout.
   Write& put(std::string_view key, std::string_view value);
   // Sets the value only if the key is missing.
   Write& put_default(std::string_view key, std::string_view value);
-  Write& remove(std::string_view key);
+  // It may also lie within a BYTES field.
   Write& patch(std::string_view key, std::uint32_t offset, std::string_view bytes);
-  // As put(), put_default() and patch(), for the int64 that add() and the guards work on.
-  Write& put_int(std::string_view key, std::int64_t value);
-  Write& put_default_int(std::string_view key, std::int64_t value);
-  Write& patch_int(std::string_view key, std::uint32_t offset, std::int64_t value);
-  // Adds to the little-endian int64 at `offset`.
-  Write& add(std::string_view key, std::uint32_t offset, std::int64_t delta);
+  Write& remove(std::string_view key);
 
   // Guards. Each sees what the earlier clauses left.
+  Write& at_most(std::string_view key, std::string_view field, std::int64_t most);
+  Write& at_least(std::string_view key, std::string_view field, std::int64_t least);
+  // The same, against what a field of `bound_key` holds when the write is decided.
+  Write& at_most_key(std::string_view key, std::string_view field, std::string_view bound_key,
+                     std::string_view bound_field);
+  Write& at_least_key(std::string_view key, std::string_view field, std::string_view bound_key,
+                      std::string_view bound_field);
+  Write& equals(std::string_view key, std::string_view field, std::int64_t value);
+  Write& equals(std::string_view key, std::string_view field, std::string_view text_or_bytes);
+  Write& equals(std::string_view key, std::uint32_t offset, std::string_view bytes);  // Up to 64 of them.
+  Write& unchanged(std::string_view key, SequenceNumber sequence);
+  Write& absent(std::string_view key);
+
+  // An INT field's exact offset may stand for its name.
+  Write& patch_int(std::string_view key, std::uint32_t offset, std::int64_t value);
+  Write& add(std::string_view key, std::uint32_t offset, std::int64_t delta);
   Write& at_most(std::string_view key, std::uint32_t offset, std::int64_t most);
   Write& at_least(std::string_view key, std::uint32_t offset, std::int64_t least);
-  // The same, against the int64 that `bound_key` holds when the write is decided.
   Write& at_most_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                      std::uint32_t bound_offset);
   Write& at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                       std::uint32_t bound_offset);
-  Write& equals(std::string_view key, std::uint32_t offset, std::string_view bytes);  // Up to 64 of them.
-  Write& unchanged(std::string_view key, SequenceNumber sequence);
-  Write& absent(std::string_view key);
 
   // Keeps the memory, so that a loop allocates nothing.
   Write& clear();
@@ -55,6 +103,7 @@ class Write {
 
   template <class... Words>
   Write& clause(Words... words);
+  Write& clause_of_fields(std::string_view verb, std::string_view key, Values values);
 
   std::string encoded_;  // The first `size_` bytes are in use.
   std::size_t size_ = 0;

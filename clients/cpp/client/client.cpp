@@ -1,13 +1,17 @@
 #include "tidecast/client.hpp"
 
+#include <fmt/ranges.h>
+
 #include <array>
 
+#include "client/declaration.hpp"
 #include "client/numbers_shown.hpp"
 #include "client/per_thread.hpp"
 #include "client/pipeline.hpp"
 #include "client/remote_waits.hpp"
 #include "client/replicas.hpp"
 #include "client/write_stream.hpp"
+#include "layouts/field_reader.hpp"
 
 namespace tidecast {
 namespace {
@@ -51,6 +55,9 @@ struct Caller {
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
   std::vector<std::uint64_t> carried;  // By its read in progress.
   client::Replicas::Scratch scratch;
+  client::Replicas::Scratch aside;  // For reading the layouts, which must leave the last result intact.
+  layouts::FieldReader fields;
+  Reading last;
 };
 
 }  // namespace
@@ -64,25 +71,42 @@ struct Client::State {
 
   client::Origin origin() const {
     shared->owner.claim();
-    return {{shared, &shared->cluster}, shared->timeout, {}, shared->shown};
+    return {{shared, &shared->cluster}, shared->timeout, {}, shared->shown, {shared, &shared->replicas}};
   }
 
   // Reads from state no older than `after` or the highest number seen, and raises that to what it saw.
-  auto carry(SequenceNumber after, auto read) {
+  auto carry(SequenceNumber after, auto read, client::Replicas::Scratch Caller::* memory = &Caller::scratch) {
     shared->owner.claim();
     Caller& caller = callers.mine();
+    client::Replicas::Scratch& scratch = caller.*memory;
     client::NumbersShown& shown = *shared->shown;
     shown.list(caller.carried);
-    const auto reading =
-        read(shared->replicas, caller.scratch, client::Replicas::Least{after, caller.carried});
+    const auto reading = read(shared->replicas, scratch, client::Replicas::Least{after, caller.carried});
 
     if (reading) shown.on_served(caller.carried, reading.sequence);
-    const SequenceNumber refused = caller.scratch.refused;
+    const SequenceNumber refused = scratch.refused;
     const bool never_serves = reading.refusal == Refusal::discarded || reading.reason == "too_old";
     if (never_serves && is_of_book(refused, shared->cluster.roster().book_id()) &&
         std::ranges::count(caller.carried, refused.value) > 0)
       shown.on_discarded(refused);
     return reading;
+  }
+
+  template <client::Replicas::Scratch Caller::* Memory>
+  layouts::FieldReader::Read ranges() {
+    return [this](std::span<const Query> one) {
+      const auto read = [&](auto& nodes, auto& scratch, auto least) {
+        return nodes.read_ranges_after(scratch, least, one.front().ranges);
+      };
+      return std::span(&(callers.mine().last = carry(one.front().after, read, Memory)), 1);
+    };
+  }
+
+  SequenceNumber change_layout(const std::string& words) const {
+    shared->owner.claim();
+    const std::uint64_t number = client::change_layout(shared->cluster, words, shared->timeout);
+    shared->shown->on_acknowledged(number);
+    return {number, shared->cluster.roster().book_id()};
   }
 
   std::shared_ptr<Shared> shared;
@@ -99,6 +123,31 @@ Client::~Client() = default;
 
 Client Client::session() {
   return Client(std::make_unique<State>(state_->shared, client::PerThread<Caller>(true)));
+}
+
+SequenceNumber Client::declare(std::string_view pattern, std::string_view fields) {
+  return state_->change_layout(fmt::format("{} {}", pattern, fields));
+}
+
+SequenceNumber Client::adopt(std::string_view pattern, std::string_view fields) {
+  return state_->change_layout(fmt::format("ADOPT {} {}", pattern, fields));
+}
+
+SequenceNumber Client::drop_layout(std::string_view pattern) {
+  return state_->change_layout(fmt::format("DROP {}", pattern));
+}
+
+std::vector<std::string> Client::layouts() {
+  const Range whole{layouts::kLayoutsKey};
+  const Query query{{&whole, 1}};
+  const Reading reading = state_->ranges<&Caller::aside>()({&query, 1}).front();
+  if (!reading) throw Unavailable(fmt::format("no node gives the layouts: {}", reading.reason));
+  const auto known = layouts::decode(reading.values.front());
+  std::vector<std::string> declarations;
+  for (const layouts::Layout& layout : known->all()) {
+    if (layout.is_active) declarations.push_back(fmt::to_string(fmt::join(layout.words(), " ")));
+  }
+  return declarations;
 }
 
 Outcome Client::write(const Write& write) { return state_->pipeline().write(state_->lane(), write); }
@@ -141,6 +190,21 @@ Reading Client::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
   return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
     return nodes.read_ranges_after(scratch, least, ranges);
   });
+}
+
+FieldReading Client::read_fields_after(SequenceNumber sequence, Fields fields) {
+  return state_->callers.mine().fields.read_fields(sequence, fields, state_->ranges<&Caller::scratch>());
+}
+
+RecordReading Client::read_records_after(SequenceNumber sequence, Keys keys) {
+  return state_->callers.mine().fields.read_records(sequence, keys, state_->ranges<&Caller::scratch>());
+}
+
+RecordPage Client::find_records(std::string_view pattern, Keys parts, std::string_view cursor,
+                                SequenceNumber after) {
+  return state_->callers.mine().fields.find_records(
+      cursor, [&](std::string_view from) { return find(pattern, parts, from, after); },
+      state_->ranges<&Caller::aside>());
 }
 
 Listing Client::list(std::string_view prefix, ListCursor cursor) {

@@ -12,7 +12,7 @@ namespace tidecast::client {
 
 struct FeedOptions {
   std::vector<std::string> prefixes;  // None: every key.
-  bool imports = false;               // Also the start of the import's marker, whatever the prefixes.
+  bool imports = false;               // Also the layouts and the import's marker, whatever the prefixes.
   bool raw = false;                   // Log records from voters, in place of packed writes from any node.
   Duration wait = 100ms;              // How long a node may keep a request while it has no write for it.
   std::size_t in_flight = 1;          // More cover a long round trip, but make fresh_as_of() older.

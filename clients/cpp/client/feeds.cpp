@@ -1,4 +1,5 @@
 // The classes of tidecast/feed.hpp, which tie the parts to a process and its threads.
+#include "client/change_names.hpp"
 #include "client/mirror_keeper.hpp"
 #include "client/per_thread.hpp"
 
@@ -33,7 +34,15 @@ struct MirrorCaller {
 
   std::vector<Range> ranges;
   client::ResultBlock values;
+  layouts::FieldReader fields;
+  Reading last;
 };
+
+layouts::FieldReader::Read ranges_of(Mirror& mirror, MirrorCaller& caller) {
+  return [&](std::span<const Query> one) {
+    return std::span(&(caller.last = mirror.read_ranges_after(one.front().after, one.front().ranges)), 1);
+  };
+}
 
 template <class T>
 std::shared_ptr<T> owned(T* object) {
@@ -50,6 +59,7 @@ struct Mirror::State {
 
 struct ChangeFeed::State {
   std::shared_ptr<client::NumbersShown> shown;
+  client::ChangeNames names;
   client::WriteStream stream;
   client::Owner owner{};
 };
@@ -59,6 +69,7 @@ struct ValueFeed::State {
   Mirror mirror;
   client::MirrorFeed feed;
   std::vector<std::optional<std::string_view>> page{};
+  layouts::FieldReader fields{};
   client::Owner owner{};
 };
 
@@ -90,6 +101,16 @@ Reading Mirror::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
   return state_->shared->show(state_->shared->copy.read(state_->callers.mine().values, sequence, ranges));
 }
 
+FieldReading Mirror::read_fields_after(SequenceNumber sequence, Fields fields) {
+  MirrorCaller& caller = state_->callers.mine();
+  return caller.fields.read_fields(sequence, fields, ranges_of(*this, caller));
+}
+
+RecordReading Mirror::read_records_after(SequenceNumber sequence, Keys keys) {
+  MirrorCaller& caller = state_->callers.mine();
+  return caller.fields.read_records(sequence, keys, ranges_of(*this, caller));
+}
+
 Listing Mirror::list(std::string_view prefix, ListCursor cursor) {
   state_->shared->owner.claim();
   return state_->shared->show(state_->shared->copy.list(state_->callers.mine().values, prefix, cursor));
@@ -108,9 +129,11 @@ std::string Mirror::trouble() const {
 }
 
 ChangeFeed::ChangeFeed(const client::Origin& origin, const ChangeOptions& options)
-    : state_(owned(new State{
-          origin.shown,
-          {origin, to_cursor(options.cursor), {.prefixes = client::Prefixes(options.prefixes).all()}}})) {}
+    : state_(owned(new State{origin.shown,
+                             {origin, client::Prefixes(options.prefixes)},
+                             {origin,
+                              to_cursor(options.cursor),
+                              {.prefixes = client::Prefixes(options.prefixes).all(), .imports = true}}})) {}
 ChangeFeed::ChangeFeed(ChangeFeed&&) noexcept = default;
 ChangeFeed& ChangeFeed::operator=(ChangeFeed&&) noexcept = default;
 ChangeFeed::~ChangeFeed() = default;
@@ -122,10 +145,15 @@ std::optional<Event<Change>> ChangeFeed::next(std::chrono::microseconds timeout)
     if (const Event<Change>* const write = state_->stream.peek(deadline)) {
       state_->shown->on_acknowledged(write->sequence);
       state_->stream.pop();
-      return *write;
+      if (const Event<Change> shown = state_->names.take(*write); !shown.changes.empty()) return shown;
     }
-  } while (deadline.left() > 0s);
+  } while (!state_->stream.is_drained() || deadline.left() > 0s);
   return std::nullopt;
+}
+
+Record ChangeFeed::record(const Change& change) {
+  state_->owner.claim();
+  return state_->names.record(change);
 }
 
 std::string ChangeFeed::cursor() const { return to_string(state_->stream.cursor()); }
@@ -161,6 +189,13 @@ std::optional<Event<Update>> ValueFeed::next(std::chrono::microseconds timeout) 
 std::string ValueFeed::cursor() const { return to_string(state_->feed.stream().cursor()); }
 SequenceNumber ValueFeed::sequence() const { return number_of(state_->feed.stream().cursor()); }
 Mirror& ValueFeed::mirror() { return state_->mirror; }
+
+Record ValueFeed::record(std::string_view key, std::optional<std::string_view> value) {
+  state_->owner.claim();
+  state_->feed.require_whole();
+  state_->fields.take(state_->shared->copy.values().value(layouts::kLayoutsKey));
+  return {layouts::active_at(state_->fields.layouts(), key), value};
+}
 
 Contents ValueFeed::contents(std::uint64_t page) {
   state_->owner.claim();

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "layouts/field_reader.hpp"
 #include "table/import_marker.hpp"
 #include "table/spans.hpp"
 
@@ -67,10 +68,10 @@ bool MirrorCopy::is_importing() const {
 }
 
 Reading MirrorCopy::read(ResultBlock& block, SequenceNumber after, std::span<const Range> ranges) const {
-  if (ranges.size() > kMaxReadKeys) return {.refusal = Refusal::invalid, .reason = "too_many_keys"};
+  if (layouts::has_too_many(ranges)) return {.refusal = Refusal::invalid, .reason = "too_many_keys"};
   for (const Range& range : ranges) {
     if (range.key.size() > kMaxKeyBytes) return {.refusal = Refusal::invalid, .reason = "key_too_long"};
-    if (!prefixes_.cover(range.key)) return kNotMirrored;
+    if (!prefixes_.cover(range.key) && range.key != layouts::kLayoutsKey) return kNotMirrored;
   }
   std::vector<Value> values(ranges.size());
   std::unique_lock lock(mutex_, std::defer_lock);
@@ -80,7 +81,7 @@ Reading MirrorCopy::read(ResultBlock& block, SequenceNumber after, std::span<con
     const auto& [key, offset, size] = ranges[at];
     if (const Value value = values_->value(key)) {
       values[at] = value->substr(std::min<std::size_t>(offset, value->size()), size);
-    } else if (is_importing()) {
+    } else if (key != layouts::kLayoutsKey && is_importing()) {
       return kUnfinishedImport;
     }
   }

@@ -205,7 +205,8 @@ void MirrorFeed::apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto 
     refuse("misfit", fmt::format("write {} patches bytes that the mirror's value of {:?} lacks",
                                  write.sequence, change.key));
   }
-  // A program hears nothing of a write to the import's marker alone, so its cursor may lie before that.
+  // A program hears nothing of a write to the import's marker or the layouts alone, so its cursor may lie
+  // before that.
   const auto is_shown = [&](const Change& change) { return copy_.prefixes().cover(change.key); };
   edit.finish_write({std::ranges::any_of(write.changes, is_shown) ? write.sequence.value : 0});
   stream_->pop();
@@ -254,7 +255,7 @@ std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
     touched_.clear();
     befores_.clear();
     has_removed_ = false;
-    std::optional<std::size_t> marker;  // The import's, among `touched_`, unless the program follows it.
+    std::optional<std::size_t> marker;  // In `touched_`: the import's, or the layouts. No write has both.
     apply(edit, *write, [&](std::uint64_t hash, const Change& change) {
       const Touched& touched = touch(hash, change.key, write->sequence);
       if (!copy_.prefixes().cover(change.key)) marker = &touched - touched_.data();

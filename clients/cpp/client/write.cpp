@@ -89,6 +89,58 @@ Write& Write::equals(std::string_view key, std::uint32_t offset, std::string_vie
   return clause("EQUALS", key, offset, bytes);
 }
 
+Write& Write::clause_of_fields(std::string_view verb, std::string_view key, Values values) {
+  clause(verb, key, std::ssize(values));
+  for (const auto& [name, number, data] : values) number ? clause(name, *number) : clause(name, data);
+  return *this;
+}
+
+Write& Write::put_fields(std::string_view key, Values values) {
+  return clause_of_fields("PUTFIELDS", key, values);
+}
+
+Write& Write::put_default_fields(std::string_view key, Values values) {
+  return clause_of_fields("DEFAULTFIELDS", key, values);
+}
+
+Write& Write::patch_fields(std::string_view key, Values values) {
+  return clause_of_fields("PATCHFIELDS", key, values);
+}
+
+Write& Write::patch_int(std::string_view key, std::string_view field, std::int64_t value) {
+  return clause("PATCHINT", key, field, value);
+}
+
+Write& Write::add(std::string_view key, std::string_view field, std::int64_t delta) {
+  return clause("ADD", key, field, delta);
+}
+
+Write& Write::at_most(std::string_view key, std::string_view field, std::int64_t most) {
+  return clause("ATMOST", key, field, most);
+}
+
+Write& Write::at_least(std::string_view key, std::string_view field, std::int64_t least) {
+  return clause("ATLEAST", key, field, least);
+}
+
+Write& Write::at_most_key(std::string_view key, std::string_view field, std::string_view bound_key,
+                          std::string_view bound_field) {
+  return clause("ATMOSTKEY", key, field, bound_key, bound_field);
+}
+
+Write& Write::at_least_key(std::string_view key, std::string_view field, std::string_view bound_key,
+                           std::string_view bound_field) {
+  return clause("ATLEASTKEY", key, field, bound_key, bound_field);
+}
+
+Write& Write::equals(std::string_view key, std::string_view field, std::int64_t value) {
+  return clause("EQUALS", key, field, value);
+}
+
+Write& Write::equals(std::string_view key, std::string_view field, std::string_view text_or_bytes) {
+  return clause("EQUALS", key, field, text_or_bytes);
+}
+
 Write& Write::unchanged(std::string_view key, SequenceNumber sequence) {
   return clause("UNCHANGED", key, std::string_view(sequence.text()));
 }

@@ -8,12 +8,15 @@
 
 namespace tidecast::client {
 
+class Replicas;
+
 // Where feeds and mirrors come from.
 struct Origin {
   std::shared_ptr<Cluster> cluster;
   Duration timeout;      // For some node to answer.
   std::stop_token stop;  // Ends long waits, with Unavailable.
   std::shared_ptr<NumbersShown> shown{};
+  std::shared_ptr<Replicas> replicas{};
 };
 
 // It counts from the first look at it, so a write that has already come costs no reading of the clock.

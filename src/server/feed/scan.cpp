@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/short_bytes.hpp"
+#include "layouts/layouts.hpp"
 #include "table/import_marker.hpp"
 #include "writes/change_decoder.hpp"
 
@@ -128,7 +129,7 @@ Filter::Filter(std::vector<std::string> prefixes, bool imports)
   };
   if (is_open_) add("");
   std::ranges::for_each(prefixes_, add);
-  if (imports) add(table::kImportKey);
+  if (imports) std::ranges::for_each(std::array{table::kImportKey, layouts::kLayoutsKey}, add);
 }
 
 std::size_t Filter::find(std::span<const Head> heads, std::size_t from) const {
@@ -143,6 +144,7 @@ std::size_t Filter::find(std::span<const Head> heads, std::size_t from) const {
 bool Filter::judge(std::string_view key, PackedChange& change) const {
   if (std::ranges::any_of(prefixes_, [&](const std::string& prefix) { return key.starts_with(prefix); }))
     return true;
+  if (imports_ && key == layouts::kLayoutsKey) return true;
   if (!imports_ || key != table::kImportKey || change.offset >= table::kUnfinished.size()) return false;
   change.size = std::min<std::uint32_t>(change.size, table::kUnfinished.size() - change.offset);
   return true;

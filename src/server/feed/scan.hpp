@@ -26,8 +26,8 @@ class Filter {
  public:
   // Whole records.
   static Filter raw() { return {}; }
-  // The changes to keys with these prefixes, or to any key if there are none. With `imports`, also enough of
-  // the import's marker to tell whether keys may be lacking.
+  // The changes to keys with these prefixes, or to any key if there are none. With `imports`, also the
+  // layouts, and enough of the import's marker to tell whether keys may be lacking.
   Filter(std::vector<std::string> prefixes, bool imports);
 
   bool is_raw() const { return patterns_.empty(); }

@@ -4,6 +4,7 @@
 #include "base/books.hpp"
 #include "base/integer.hpp"
 #include "groups/page_end.hpp"
+#include "layouts/field_reader.hpp"
 #include "resp/connection.hpp"
 #include "resp/sequence_word.hpp"
 
@@ -33,7 +34,8 @@ Reader::Ranges parse_ranges(Words words, std::vector<Range>& ranges,
   const std::size_t each = length ? 2 : 3;
   if (words.size() % each != 0)
     fail("ERR wrong number of arguments: each range is key offset{}", length ? "" : " length");
-  if (words.size() > each * kMaxReadKeys)
+  const bool ends_with_version = !length && !words.empty() && words.last(each)[0] == layouts::kLayoutsKey;
+  if (words.size() > each * (kMaxReadKeys + (ends_with_version ? 1 : 0)))
     fail("ERR too many ranges: the limit is {} in a read", kMaxReadKeys);
   ranges.clear();
   for (; !words.empty(); words = words.subspan(each)) {

@@ -43,4 +43,11 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
   return page;
 }
 
+RecordPage Reader::find_records(std::string_view pattern, Keys parts, std::string_view cursor,
+                                SequenceNumber after) {
+  return state_->fields.find_records(
+      cursor, [&](std::string_view from) { return find(pattern, parts, from, after); },
+      State::ranges_of(*this));
+}
+
 }  // namespace tidecast

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/feed_format.hpp"
+#include "layouts/layouts.hpp"
 #include "table/import_marker.hpp"
 
 namespace tidecast::snapshot {
@@ -73,7 +74,7 @@ void ExcerptWriter::take_block(const BlockReader::Block& block) {
 void ExcerptWriter::add(writes::Change change) {
   const auto matches = [&](const std::string& prefix) { return change.key.starts_with(prefix); };
   if (change.names_client()) return;
-  if (std::ranges::none_of(prefixes_, matches)) {
+  if (std::ranges::none_of(prefixes_, matches) && change.key != layouts::kLayoutsKey) {
     if (change.key != table::kImportKey || change.offset >= table::kUnfinished.size()) return;
     change.bytes =
         change.bytes.first(std::min(change.bytes.size(), table::kUnfinished.size() - change.offset));

@@ -1,4 +1,4 @@
-tidecast_layer(table USES base)
+tidecast_layer(table USES base layouts)
 
 if(TIDECAST_TESTS)
   add_executable(test_reader test_reader/main.cpp)

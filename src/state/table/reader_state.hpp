@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "layouts/field_reader.hpp"
 #include "table/lister.hpp"
 #include "table/mapped_table.hpp"
 #include "table/own_reader.hpp"
@@ -44,6 +45,10 @@ struct Reader::State {
 
   // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
   table::Viewer& next_viewer() { return viewers[++reads % viewers.size()]; }
+
+  static layouts::FieldReader::Read ranges_of(Reader& reader) {
+    return [&reader](std::span<const Query> queries) { return reader.read_batch(queries); };
+  }
 
   std::uint64_t work() const { return viewers[0].work() + viewers[1].work(); }
 
@@ -135,6 +140,7 @@ struct Reader::State {
   std::size_t reads = 0;
   table::Lister lister;
   std::string prefix;  // A copy, since the caller's may lie in the last page.
+  layouts::FieldReader fields{layouts::FieldReader::Lifetime::two_reads};
   struct Finding;
   std::shared_ptr<Finding> finding;  // From the first find() on.
   Duration patience = 1ms;

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "client/prefixes.hpp"
+#include "client/replicas.hpp"
+#include "client/write_stream.hpp"
+#include "layouts/field_reader.hpp"
+
+namespace tidecast::client {
+
+// Follows the layouts along a feed of changes, and names the fields of those. For one thread.
+class ChangeNames {
+ public:
+  ChangeNames(Origin origin, Prefixes prefixes)
+      : origin_(std::move(origin)), prefixes_(std::move(prefixes)) {}
+
+  // Call it with each write. Returns that without Tidecast's own keys, unless the prefixes cover them.
+  Event<Change> take(const Event<Change>& write);
+  // For a change of that write. Throws Unavailable.
+  Record record(const Change& change);
+
+ private:
+  void fetch();
+
+  const Origin origin_;
+  const Prefixes prefixes_;
+  SequenceNumber write_;
+  layouts::FieldReader fields_;
+  bool is_current_ = false;  // Those layouts are of that write's number, or of a later one.
+  std::vector<Change> shown_;
+};
+
+}  // namespace tidecast::client
