@@ -114,6 +114,7 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
 | [retained-log.md](retained-log.md) | How much log should a voter retain? |
 | [log-parity.md](log-parity.md) | How does a log outlast a bad block in its last batch? |
+| [sector-stamps.md](sector-stamps.md) | How is damage to the last write told from a tear? |
 | [held-room.md](held-room.md) | How does a voter keep room for its next checkpoint? |
 
 ## Clients and operators

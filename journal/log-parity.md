@@ -4,6 +4,8 @@
 
 After a power cut, a last batch with a bad block may be torn, or may have been confirmed and damaged since. [K171](bugs/K171-last-batch-passes-as-torn.md) shows that no reader can tell which. The voter dropped it, and so could lose a write that it had confirmed to one flipped bit.
 
+[Stamps](sector-stamps.md) later told the two apart, and replaced the search for the bad block that is described here.
+
 ## The choice
 
 Nobody needs to tell, if the batch can be read either way. Keeping a batch that was never confirmed is harmless, since a power cut a moment later would have kept it too.

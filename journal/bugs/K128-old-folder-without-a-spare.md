@@ -1,6 +1,6 @@
 # K128: a whole folder of 0.5.1 was refused
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,11 +18,14 @@ Any gap before the spares counted as a lost segment, and 0.5.1 removes the first
 
 A start removes the spares from the first on, so the last spare shows the newest segment, which is three numbers before it.
 
-It stays open if that last spare is lost together with the newest segment. The files are then exactly those of an earlier folder whose start was killed, which must open, so no reader can tell.
+That missed the loss of the last spare together with the newest segment, since the files are then exactly those of an earlier folder whose start was killed. Now neither opens: a start and `inspect` refuse a folder without a manifest unless a blank spare follows its newest segment.
+Such a spare proves that no later segment was written. The voter of a refused folder starts empty, and a `restore` of such a release that was never started is repeated. `recover` and `restore --log` still read the folder, and say as always that its end is not proven.
+
+A start keeps that one spare until it has saved the manifest, so it cannot leave such a folder itself.
 
 ## Test
 
-`test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment` and `test_such_a_folder_may_not_lack_both`. The last case of the second shows what is still open, and is expected to fail.
+`test_an_old_folder_is_refused_without_its_newest_segment_and_any_spares` tries all eight losses on five releases' folders. 0.8.0 passes five of the eight. `test_such_a_folder_stops_its_voter_and_can_still_be_recovered` starts a voter on one.
 
 ## Cost
 
@@ -34,9 +37,7 @@ The first fix counted a gap only before all three spares, and so missed the loss
 
 Counting such a folder as empty in its first election was considered. Three sound folders whose starts were killed could then elect nobody, and nor could those that an old `restore` made.
 
-## What is left
+Demanding exactly three spares would catch no more losses, and would refuse a whole folder whose voter was killed while it made its third spare.
 
-No fix is left to try. Let a folder of 0.5.1 have segments up to N - 1, and spares N to N + 2. In one run the node is killed, and its next start is killed after it has removed spare N. In the other it makes spare N + 3, confirms writes in N, and then loses both files.
-Those writes touched only N, so the two folders hold the same bytes, and that release will never add a record to them. Any reader must treat both alike. The first is whole, and must open.
-
-The other voters can tell, and already do. A restarted voter does not trust its disk, so this one counts as an old copy, and loses nothing unless three disks are bad.
+We once took the following for a proof that no fix exists. Let a folder of 0.5.1 have segments up to N - 1, and spares N to N + 2. In one run the node is killed, and its next start is killed after it has removed spare N. In the other it makes spare N + 3, confirms writes in N, and then loses both files.
+Those writes touched only N, so the two folders hold the same bytes, and that release will never add a record to them. Any reader must treat both alike. Its flaw was the last step, that the first is whole and so must open. To refuse both loses nothing, and the first needs a kill within a few milliseconds of a start.

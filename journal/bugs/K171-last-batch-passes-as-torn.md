@@ -1,6 +1,6 @@
 # K171: Damage to the last batch passed for a torn write
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -26,19 +26,21 @@ A power cut may lose that copy. But a primary logs a mark when writes pause, so 
 So `recover` and `restore --log` no longer take any log's end on trust. Each says where the log ended, and that it cannot show that no later write was acknowledged.
 If any part of a batch follows, even half a header, they say that it is left out and may hold acknowledged writes, and `inspect` calls the tail torn. That holds for an archive too.
 
-**A start still cannot tell, and no fix for that is complete.** Take a voter that lost power while it wrote a batch, and one that synced the batch, lost power before its next write reached the disk, and later had the same bytes damaged. A torn block may hold anything, so their folders are equal, and the first must start.
+That left a start unable to tell, and we took this for a proof that no fix is complete. Take a voter that lost power while it wrote a batch, and one that synced the batch, lost power before its next write reached the disk, and later had the same bytes damaged. A torn block may hold anything, so their folders are equal, and the first must start.
 With any number of syncs for a batch, damage to what the last of them wrote leaves a folder that a power cut leaves too.
 The voter counts as having an old disk, which the cluster tolerates on two at once. The damaged writes cannot be read from that folder either way.
 
-Each batch now ends with a [parity block](../log-parity.md), in the same sync. So one bad block costs no write, and nobody needs to tell a tear from damage. The argument above still holds for two bad blocks in that batch, which is what stays open.
+Each batch now ends with a [parity block](../log-parity.md), in the same sync. So one bad block costs no write, and nobody needs to tell a tear from damage. Two bad blocks in that batch still passed for a tear, as did one in the promise's newer label.
+
+The proof's flaw was "a torn block may hold anything". A disk writes each sector whole or not at all, so since format 7 [each sector has a stamp](../sector-stamps.md), in the log and in the promise, and a start tells the two apart.
 
 ## Test
 
 `test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter` and `test_damage_to_a_synced_last_batch_is_found_after_a_crash` fail without the fix, as does `DiskTest.DamageToASyncedLastBatchStopsTheStartAfterACrashToo`.
 `RebuildTest.NoLastBatchIsLeftOutInSilence` was seen to fail without the tools' part.
-`CrashTest` tears the new file with all others. `test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut` is expected to fail.
+`CrashTest` tears the new file with all others. `test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut` failed until the stamps came, and `LastBatchTest`, `VoteTest` and `test_damage_to_a_vote_is_survived_or_found_after_a_crash` came with them.
 
-Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also empty `last-batch`, which a real torn write would not have reached.
+Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also empty `last-batch`, which a real torn write would not have reached. Since the stamps, they and the tests of `last-batch` zero a sector in two blocks instead.
 
 `ParityTest` spoils each block of a log in turn, and `test_one_bad_block_in_the_last_batch_costs_nothing_after_a_power_cut` does so to a real voter. The older tests of damage now spoil two blocks of a batch, where they spoilt one.
 
@@ -59,5 +61,5 @@ Writing the end into the promise's spare label, with no sync, would need no new 
 
 ## What is left
 
-No fix is left to try, whatever the format. Let W be the last thing that a voter writes before it confirms a batch. A power cut during W may leave any of its blocks as they were, and the voter must start from that.
+Only damage that leaves sectors as if unwritten, which is the limit [K904](K904-last-batch-stays-gone.md). Let W be the last thing that a voter writes before it confirms a batch. A power cut during W may leave any of its blocks as they were, and the voter must start from that.
 A power cut just after the confirmation, and damage that puts those same blocks back, leaves the same folder. An extra record is either part of W, or may be lost in the cut. More parity or more syncs only raise the number of blocks that the damage must hit.

@@ -22,13 +22,13 @@ Without any note, [parity](../log-parity.md) now reads a batch that has one bad 
 
 Each start now makes the file's name durable, before the voter saves its number in the promise. So no power cut explains a missing file in such a folder, and a torn tail beside none is refused by a start and by `inspect`. `recover` and `restore --log` still go on, with their warning.
 
-It stays open if the damage leaves no trace of the batch at all, and the crash comes within 100 ms of the removal.
+With [stamps](../sector-stamps.md), any other damage is found without the note. The limit is damage that leaves sectors of the batch as if unwritten, when a power cut or a removal has also taken the note. It applies to the promise's last save too, if both of its blocks are hit.
 
 ## Test
 
 Both cases of `test_a_voter_notes_its_last_batch_again`.
 
-`ParityTest` runs without the file, and `test_so_it_is_if_the_note_of_that_batch_was_removed` has two bad blocks.
+`ParityTest` runs without the file, and `test_so_it_is_if_the_note_of_that_batch_was_removed` has two bad blocks. `test_a_last_batch_that_is_erased_with_its_note_costs_one_bad_disk_and_no_write` shows the limit.
 
 Two tests staged a power cut by removing the file, which no power cut does now. They empty it instead.
 

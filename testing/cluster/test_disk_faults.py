@@ -17,7 +17,8 @@ from operating import status
 from resp_client import ReplyError
 from test_restore import RECOVER_ALONE
 
-BLOCK = 4096
+BLOCK, SECTOR = 4096, 512
+BLOCK_CONTENT = 8 * 504
 BATCH_HEADER = 48
 MIB = 1 << 20
 
@@ -35,8 +36,8 @@ def batches(folder):
         data, offset = segment.read_bytes(), BLOCK
         while data[offset:offset + 8] == data[32:40]:
             found.append((segment, offset))
-            size, parity_blocks = int.from_bytes(data[offset + 32:offset + 35], "little"), data[offset + 35]
-            offset += (-(-(BATCH_HEADER + size) // BLOCK) + parity_blocks) * BLOCK
+            size = int.from_bytes(data[offset + 32:offset + 35], "little")
+            offset += (-(-(BATCH_HEADER + size) // BLOCK_CONTENT) + 1) * BLOCK
     return found
 
 
@@ -50,6 +51,13 @@ def ruin_batch(segment, offset):
     """Two bad blocks, which is more than a batch's parity makes up for."""
     flip_byte(segment, offset)
     flip_byte(segment, offset + BLOCK)
+
+
+def tear_batch(segment, offset):
+    """The same, but as a power cut leaves them, so that only other files can show that it was synced."""
+    with open(segment, "r+b") as file:
+        for byte in offset, offset + BLOCK:
+            os.pwrite(file.fileno(), bytes(SECTOR), byte - byte % SECTOR)
 
 
 def wait_until_serving(lab, number, after):
@@ -76,7 +84,7 @@ def test_a_torn_tail_is_repaired(lab):
     folder = lab.node(2)["data"]
     segment, offset = batches(folder)[-1]
     (Path(folder) / "last-batch").write_bytes(b"")  # It names no batch that was being written.
-    ruin_batch(segment, offset + BATCH_HEADER)
+    tear_batch(segment, offset + BATCH_HEADER)
     assert "torn" in tidecast("inspect", folder).stdout
     lab.run("start", 2)
     wait_until_serving(lab, 2, write_some(lab))
@@ -84,7 +92,7 @@ def test_a_torn_tail_is_repaired(lab):
     assert "torn" not in tidecast("inspect", folder).stdout
 
 
-def damage_the_last_batch(lab, verb, is_power_cut=False, harm=ruin_batch):
+def damage_the_last_batch(lab, verb, is_power_cut=False, harm=tear_batch):
     lab.run("pause", "3,4")  # So voter 2 has synced all that is acknowledged.
     last = write_some(lab)
     lab.run("resume", "3,4")
@@ -137,10 +145,52 @@ def test_one_bad_block_in_the_last_batch_costs_nothing_after_a_power_cut(lab):
     assert "no damage found" in tidecast("inspect", segment.parent).stdout
 
 
-def test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut(lab):
-    segment, _ = damage_the_last_batch(lab, "kill", is_power_cut=True)
-    with open_bug("K171"):
-        assert tidecast("inspect", segment.parent, check=False).returncode == 1
+def test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut(lab, tmp_path):
+    tidecast("backup", "--server", lab.address(lab.primary()), tmp_path / "backup")
+    segment, last = damage_the_last_batch(lab, "kill", is_power_cut=True, harm=ruin_batch)
+    for words in ([*RECOVER_ALONE, "--data"],
+                  ["restore", tmp_path / "backup", "--data", tmp_path / "new", "--log"]):
+        assert f"{segment.name} is damaged" in tidecast(*words, segment.parent, check=False).stderr
+    assert "was not torn" in tidecast("inspect", segment, check=False).stderr
+    assert_refuses_to_start_until_emptied(lab, 2, segment, last)
+
+
+def test_a_last_batch_that_is_erased_with_its_note_costs_one_bad_disk_and_no_write(lab):
+    """Nothing tells this folder from a slightly older copy."""
+    def erase(segment, offset):
+        with open(segment, "r+b") as file:
+            file.seek(offset - BATCH_HEADER)
+            file.write(bytes(2 * BLOCK))
+
+    segment, last = damage_the_last_batch(lab, "kill", is_power_cut=True, harm=erase)
+    checked = tidecast("inspect", segment.parent, check=False)
+    lab.run("start", 2)
+    wait_until_serving(lab, 2, last)
+    with open_bug("K904"):
+        assert checked.returncode == 1
+
+
+def test_damage_to_a_vote_is_survived_or_found_after_a_crash(lab):
+    last = write_some(lab)
+    lab.converge(last)
+    lab.run("kill", 2)
+    promise = Path(lab.node(2)["data"]) / "promise"
+    whole, saved = tidecast("inspect", promise).stdout, promise.read_bytes()
+    newer = max(BLOCK, 3 * BLOCK, key=lambda slot: struct.unpack_from("<Q", saved, slot))
+    flip_byte(promise, newer + 8)
+    assert tidecast("inspect", promise).stdout == whole
+    flip_byte(promise, newer + BLOCK + 8)
+    assert_refuses_to_start_until_emptied(lab, 2, promise, last)
+
+
+def test_restarts_add_no_segments(lab):
+    folder = Path(lab.node(2)["data"])
+    for verb in ["stop", "kill"] * 4:
+        wait_until_serving(lab, 2, eventually(lambda: write_some(lab, 1)))
+        lab.run(verb, 2)
+        lab.run("start", 2)
+    # One more is allowed for a write that the voter had to take back.
+    assert len({segment for segment, _ in batches(folder)}) <= 2
 
 
 def test_a_cold_start_with_a_damaged_folder_is_told_the_way_on(lab):

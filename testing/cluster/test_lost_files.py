@@ -1,4 +1,5 @@
 """Files removed under running nodes, and folders that a power cut would empty."""
+import itertools
 import json
 import os
 import shutil
@@ -10,9 +11,10 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, VOTERS, Cluster, first_served, names
-from harness import TIDECAST, eventually, open_bug, tidecast
+from harness import TIDECAST, eventually, tidecast
 from load import Load
 from operating import status
+from test_restore import RECOVER_ALONE
 
 REMADE = "has been made again from memory"
 
@@ -159,25 +161,41 @@ def test_folders_that_0_5_1_had_begun_to_make_again_start(start_lab, tmp_path):
     assert_survives_a_crash(cluster)
 
 
-def test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment(tmp_path):
-    shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.4.tar.gz", tmp_path)
-    folder = tmp_path / "folder"
-    *_, newest, spare, _, _ = sorted(folder.glob("log-*"))
-    newest.rename(tmp_path / "aside")
-    assert f"{newest.name} is damaged" in tidecast("inspect", folder, check=False).stderr
-    (tmp_path / "aside").rename(newest)
-    spare.unlink()  # As a start that was killed leaves it.
-    tidecast("inspect", folder)
-
-
-@pytest.mark.parametrize("lost", [[0], [0, 1], [2]])
-def test_such_a_folder_may_not_lack_both(tmp_path, lost):
-    shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.4.tar.gz", tmp_path)
+@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4", "0.5"])
+def test_an_old_folder_is_refused_without_its_newest_segment_and_any_spares(tmp_path, release):
+    shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
     newest, *spares = sorted(tmp_path.glob("folder/log-*"))[-4:]
-    for file in newest, *(spares[spare] for spare in lost):
-        file.unlink()
-    with open_bug("K128", shows=2 in lost):
-        assert tidecast("inspect", tmp_path / "folder", check=False).returncode == 1
+
+    def inspect_without(files):
+        for file in files:
+            file.rename(tmp_path / file.name)
+        result = tidecast("inspect", newest.parent, check=False)
+        for file in files:
+            (tmp_path / file.name).rename(file)
+        return result
+
+    losses = [lost for count in range(4) for lost in itertools.combinations(spares, count)]
+    for lost in losses:
+        result = inspect_without([newest, *lost])
+        assert result.returncode == 1 and "is damaged" in result.stderr, lost
+    for lost in losses:  # A blank first spare shows that no segment came after the newest.
+        assert inspect_without(lost).returncode == (spares[0] in lost), lost
+
+
+def test_such_a_folder_stops_its_voter_and_can_still_be_recovered(lab, tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.2.tar.gz", tmp_path)
+    for spare in sorted(tmp_path.glob("folder/log-*"))[-3:]:
+        spare.unlink()
+    lab.may_fail.add(2)
+    lab.run("kill", 2)
+    folder = Path(lab.node(2)["data"])
+    shutil.rmtree(folder)
+    shutil.move(tmp_path / "folder", folder)
+    lab.run("start", 2, check=False)
+    eventually(lambda: lab.node(2)["ended"] == "exit 1")
+    assert "may have held the log's end" in lab.log(2)
+    last = json.loads((tmp_path / "expected.json").read_text())["sequence"]
+    assert f"up to {last}." in tidecast(*RECOVER_ALONE, "--data", folder).stdout
 
 
 def test_a_stop_makes_a_removed_folder_again_or_fails(start_lab, tmp_path):

@@ -6,8 +6,10 @@ from pathlib import Path
 
 import pytest
 
+from cluster import SMALL_LOG
 from harness import eventually, tidecast
 from test_archive import changes, refusal
+from test_disk_faults import BATCH_HEADER, BLOCK, flip_byte, write_some
 from test_restore import back_up, lose_voters, start_voters
 from write_exports import BOOK
 
@@ -31,6 +33,27 @@ def test_a_backup_and_an_archive_of_a_release_give_its_last_state(lab, tmp_path,
     last = eventually(lambda: lab.client().call(*next_request))
     values = lab.read(0, *expected["values"], after=last)[1:]
     assert [None if value is None else value.hex() for value in values] == list(expected["values"].values())
+
+
+def test_a_log_without_stamps_is_mended_and_its_files_never_pass_for_damage(start_lab, tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "data/written-by-0.8.tar.gz", tmp_path)
+    lab = start_lab(5, settings=SMALL_LOG)
+    folders = lose_voters(lab, tmp_path / "old")
+    for folder in folders:
+        shutil.copytree(tmp_path / "folder", folder)
+    newest = sorted(folders[2].glob("log-*"))[-4]
+    whole = newest.read_bytes()
+    flip_byte(newest, BLOCK + BATCH_HEADER)
+    assert "parity makes up" in tidecast("inspect", folders[2]).stdout
+    start_voters(lab, folders)
+    assert newest.read_bytes() == whole
+
+    for _ in range(12):  # Until the log has come round, and could end amid an old file's bytes.
+        lab.converge(eventually(lambda: write_some(lab, 10, 100_000, keys=1)))
+        lab.run("kill", 2)
+        tidecast("inspect", folders[2])
+        lab.run("start", 2)
+    assert not newest.exists()
 
 
 def test_the_exports_of_each_release_import_whole(lab, tmp_path):

@@ -1,20 +1,18 @@
 """The changelog's upgrade from 0.8.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
-from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, LocalReader, first_served
+from cluster import SMALL_BUFFER, VOTERS, Cluster, LocalReader, first_served
 from deployed import NOBODY, Deployed
 from harness import TIDECAST, eventually, run, tidecast
 from load import Load
 from operating import BRISK
 from resp_client import ReplyError
 from test_archive import Archiver
-from test_date_steps import numbers_given, shiftable_date, text
 
 OLDER = Path(os.environ["OLDER_TIDECAST"])
 
@@ -70,7 +68,7 @@ def test_no_write_is_lost_or_doubled(cluster, verb):
     assert cluster.total("malformed_frames") == cluster.total("hash_mismatches") == 0
 
 
-def test_a_restored_clusters_write_without_books_gets_its_outcome_when_it_is_sent_again(cluster, tmp_path):
+def test_a_restored_clusters_write_gets_its_outcome_when_it_is_sent_again(cluster, tmp_path):
     cluster.lab.converge(cluster.lab.client().call("PUT", "k", "v"))
     older("backup", "--server", cluster.lab.address(5), tmp_path / "backup")
     cluster.take_down()
@@ -83,16 +81,12 @@ def test_a_restored_clusters_write_without_books_gets_its_outcome_when_it_is_sen
     claim = cluster.lab.client().call("CLAIM", "desk")
     assert claim >= 2**49
 
-    def write(request, claim=claim):
-        return "WRITE", "ONCE", "desk", request, "CLAIM", claim, "UNCHANGED", "k", seen, "PUT", "other", "v"
-
-    seen = claim
-    first = cluster.lab.client().call(*write(1))
+    own = cluster.lab.client().own(claim)
+    write = ("WRITE", "ONCE", "desk", 1, "CLAIM", own, "UNCHANGED", "k", own, "PUT", "other", "v")
+    first = cluster.lab.client().call(*write)
     cluster.upgrade()
     client = cluster.lab.client()
-    replies = client.pipeline(write(request, each) for request in (1, 2)
-                              for each in (claim, client.own(claim)))
-    assert replies[:2] == [first] * 2 and all("NEEDSBOOK" in str(reply) for reply in replies[2:])
+    assert client.call(*write) == first
     assert client.call("LASTONCE", "desk") == 1
 
 
@@ -249,72 +243,3 @@ def test_an_older_local_reader_follows_its_node_or_refuses(cluster):
             assert "this reader knows only format" in opening.stderr
             refusal = reader.read("k")
             assert isinstance(refusal, ReplyError) and refusal.code == "STALE"
-
-
-@pytest.mark.parametrize("is_trimmed", [True, False], ids=["log-begins-late", "whole-log"])
-def test_a_backup_of_0_7_0_serves_no_time_before_its_writes(new_lab, tmp_path, is_trimmed):
-    def trim():
-        client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(40)])
-        return lab.info(primary)["oldest_logged_seq"] > 2
-
-    shift, env = shiftable_date(tmp_path)
-    lab, settings = new_lab(tmp_path / "lab", program=[OLDER]), {**STEADY, **SMALL_BUFFER}
-    lab.up(5, memory="8MiB", settings={**settings, **SMALL_LOG}, env=env)
-    primary, client, backup = lab.primary(), lab.client(), tmp_path / "backup"
-    client.call("PUT", "limit", "right")
-    shift(2)
-    client.call("PUT", "limit", "wrong")
-    if is_trimmed:
-        eventually(trim)
-    shift(0)
-    lab.converge(client.call("PUT", "other", 1))
-    tidecast("backup", backup, "--server", lab.address(primary), program=[OLDER])
-    shift(4)
-    for value in range(3):
-        client.call("PUT", "last", value)
-    folder = lab.node(primary)["data"]
-    lab.run("kill", "all")
-
-    moment = text(datetime.now(timezone.utc) + timedelta(hours=1))
-    done = tidecast("restore", backup, "--log", folder, "--data", tmp_path / "new", "--until-time", moment,
-                    check=False)
-    assert "use an older backup" in done.stderr, done.stdout
-    for option in ("--from-time", "--until-time"):
-        done = tidecast("changes", "--backup", backup, "--log", folder, option, moment, check=False)
-        assert "use an older backup" in done.stderr, done.stdout
-
-    lab.down()
-    lab = new_lab(tmp_path / "lab")
-    lab.up(5, memory="8MiB", settings=settings, env=env)
-    for option, words in (("--from-time", "is after --from-time"), ("--until-time", "use an older backup")):
-        done = tidecast("changes", "--backup", backup, "--server", lab.address(0), option, moment,
-                        check=False)
-        assert words in done.stderr, done.stdout
-
-
-@pytest.mark.parametrize("is_told", [False, True], ids=["untold", "told"])
-def test_a_step_of_the_date_before_the_last_checkpoint_hides_no_write(new_lab, tmp_path, is_told):
-    shift, env = shiftable_date(tmp_path)
-    settings = {**STEADY, **SMALL_BUFFER, "storage.checkpoint_after": "2MiB"}
-    lab = new_lab(tmp_path / "lab", program=[OLDER])
-    lab.up(5, memory="8MiB", settings=settings, env=env)
-    client = lab.client()
-    shift(2)
-    ahead = client.call("PUT", "ahead", "v")
-    shift(0)
-    client.call("PUT", "other", "v")
-    eventually(lambda: client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(10)]) and
-               all(lab.info(voter)["checkpoints"] for voter in VOTERS))
-    lab.converge()
-    lab.run("stop", "all")
-    lab.down()
-
-    now = datetime.now(timezone.utc)
-    if is_told:
-        settings["storage.older_writes_by"] = repr(text(now + timedelta(hours=2, seconds=1)))
-    lab = new_lab(tmp_path / "lab")
-    lab.up(5, memory="8MiB", settings=settings, env=env)
-    for value in "wx":
-        lab.converge(lab.client().call("PUT", "other", value))
-    request = ("CHANGES", f"@{int((now.timestamp() + 3600) * 1e6)}", "PREFIX", "ahead", "WAIT", 500)
-    assert [numbers_given(lab.client(node), request) for node in (0, 5)] == [f"[{ahead}]", "GONE"]

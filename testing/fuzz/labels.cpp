@@ -1,4 +1,4 @@
-// The pieces are the fields of a promise's two copies and of a checkpoint's label, then a backup's blocks.
+// The pieces are the fields of a promise's two slots and of a checkpoint's label, then a backup's blocks.
 #include "base/test_scratch.hpp"
 #include "disk/checkpoint_file.hpp"
 #include "disk/inspect.hpp"
@@ -6,6 +6,7 @@
 #include "fuzz/input.hpp"
 #include "snapshot/blocks.hpp"
 #include "table/table.hpp"
+#include "wal/slot.hpp"
 
 namespace tidecast::fuzz {
 namespace {
@@ -40,8 +41,12 @@ bool run(Bytes input) {
   if (pieces.size() < kLabelPieces) return false;
   const Scratch folder("/dev/shm");
   wal::File promise(folder / "promise", wal::File::Mode::create);
-  for (const std::size_t copy : {0, 1})
-    wal::write_label(promise, copy * kBlock, disk::kPromiseMagic, fields_in(pieces[copy]));
+  wal::write_label(promise, 0, disk::kPromiseMagic, {});
+  for (const std::size_t slot : {0, 1}) {
+    Buffer fields = pieces[slot];
+    fields.resize(wal::kBlockContent);
+    wal::write_slot(promise, kBlock + slot * wal::kSlotBytes, fields);
+  }
   write_checkpoint(folder / "checkpoint", pieces[2], std::span(pieces).subspan(kLabelPieces));
 
   bool is_sound = true;
@@ -51,7 +56,8 @@ bool run(Bytes input) {
 }
 
 Seeds seeds() {
-  const std::array<std::byte, 160> promise{};
+  std::array<std::byte, 160> promise{};
+  promise[72] = std::byte{1};  // The folder's id, without which it would need a spare.
   Buffer input;
   add_piece(input, {promise});
   add_piece(input, {promise});

@@ -23,8 +23,14 @@ void write_log(const std::filesystem::path& folder, Bytes input) {
     Buffer& segment = segments.back();
     header->offset ^= segment.size();
     header->size ^= records.size();
-    header->records_checksum ^= wal::checksum(records);
+    header->legacy_checksum ^= wal::checksum(records);
     header->header_checksum ^= wal::checksum(bytes_of(*header).first(offsetof(BatchHeader, header_checksum)));
+    if (header->form == wal::BatchForm::stamped) {
+      const std::size_t offset = segment.size();
+      segment.resize(offset + wal::stamped_bytes(sizeof *header + records.size()));
+      wal::stamp(wal::tag_of(0), offset, bytes_of(*header), records, &segment[offset]);
+      continue;
+    }
     append(segment, bytes_of(*header));
     append(segment, records);
     segment.resize(wal::whole_blocks(segment.size()));
@@ -34,7 +40,10 @@ void write_log(const std::filesystem::path& folder, Bytes input) {
     const Mapping blocks = wal::aligned_memory(segment.size());
     std::ranges::copy(segment, blocks.data());
     file.write(0, {blocks.data(), segment.size()});
-    wal::write_label(file, 0, wal::kSegmentMagic, bytes_of(wal::SegmentLabel{number, segment.size()}));
+    const bool is_stamped =
+        segment.size() > kBlock && load<BatchHeader>(&segment[kBlock]).form == wal::BatchForm::stamped;
+    const wal::SegmentLabel label{.number = number, .size = segment.size(), .is_stamped = is_stamped};
+    wal::write_label(file, 0, wal::kSegmentMagic, bytes_of(label));
   }
 }
 
@@ -57,13 +66,16 @@ bool run(Bytes input) {
 
 Seeds seeds() {
   const Buffer record = sample_record();
-  const BatchHeader after{.position = {record.size()}};
-  Buffer input;
-  add_piece(input, {bytes_of(BatchHeader{}), record});
-  add_piece(input, {bytes_of(after), record});
-  add_piece(input, {});
-  add_piece(input, {bytes_of(after)});
-  return {input};
+  Seeds inputs;
+  for (const wal::BatchForm form : {wal::BatchForm::plain, wal::BatchForm::stamped}) {
+    const BatchHeader first{.form = form}, after{.position = {record.size()}, .form = form};
+    Buffer& input = inputs.emplace_back();
+    add_piece(input, {bytes_of(first), record});
+    add_piece(input, {bytes_of(after), record});
+    add_piece(input, {});
+    add_piece(input, {bytes_of(after)});
+  }
+  return inputs;
 }
 
 }  // namespace

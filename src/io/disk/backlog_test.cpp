@@ -51,13 +51,13 @@ class BacklogTest : public testing::Test {
     return found;
   }
 
-  // A start after a power cut, with that byte of the log changed.
+  // A start after a power cut, with that part of the log unwritten.
   Position end_without(std::uint64_t offset) {
     const fs::path image = scratch / "image";
     fs::remove_all(image);
     fs::create_directory(image);
     for (const fs::path& file : {segment, options.folder / "promise"}) fs::copy(file, image);
-    ruin_batch(image / segment.filename(), offset);
+    tear_batch(image / segment.filename(), offset);
     Voter started({.folder = image, .checkpoint_after = kNever}, kRingBytes);
     const Position end = started.end;
     started.sync(log);
@@ -90,7 +90,7 @@ class BacklogTest : public testing::Test {
     for (const fs::path& file : {segment, options.folder / "promise"}) fs::copy(file, image);
     if (std::ranges::count(synced, "voter") > 0 && is_last_batch_synced)
       fs::copy(options.folder / wal::kLastBatchFile, image);
-    ruin_batch(image / segment.filename(), all.at(earlier_batches + 1).offset);
+    tear_batch(image / segment.filename(), all.at(earlier_batches + 1).offset);
     EXPECT_THAT(error_of([&] { Voter({.folder = image}, kRingBytes); }), testing::HasSubstr("is damaged"));
   }
 

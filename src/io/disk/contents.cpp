@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/say.hpp"
+#include "disk/legacy_folders.hpp"
 #include "disk/log_reader.hpp"
-#include "disk/old_folders.hpp"
 #include "wal/last_batch.hpp"
 
 namespace tidecast::disk {
@@ -72,15 +72,24 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
     throw wal::Damage(folder.checkpoint(), "it is missing, or older than a snapshot that this voter loaded");
   expect_newest_segment(folder);
   wal::expect_last_batch(folder.directory(), log);
-  if (!salvages) expect_note_of_torn_tail(folder);
+  // Whoever must salvage the rest of this log can remove that file.
+  if (log.damaged && folder.holds(folder.directory() / wal::kLastBatchFile)) throw damaged_end(folder);
+  if (!salvages) expect_sure_end(folder);
 }
 
-// A voter makes that file before it saves its number.
-void Contents::expect_note_of_torn_tail(const Folder& folder) const {
+wal::Damage Contents::damaged_end(const Folder& folder) const {
+  const wal::Segment& newest = log.segments.back();
+  return wal::damaged_last_batch(wal::segment_path(folder.path(), newest.number), newest.used);
+}
+
+void Contents::expect_sure_end(const Folder& folder) const {
+  if (manifest.folder_id == 0) expect_old_spare(folder, log, promise);
+  // A voter makes that file before it saves its number.
   const wal::Entry note = folder.directory() / wal::kLastBatchFile;
   if (log.torn && promise.voter && !folder.holds(note))
     throw wal::Damage(
         note, "it is missing, and the log ends in a batch that is not valid and may have been synced");
+  if (log.damaged) throw damaged_end(folder);
 }
 
 wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known_end, bool salvages) {
@@ -148,12 +157,18 @@ PromiseFile settle(const Folder& folder, const Contents& contents) {
   if (!folder.holds(folder.promise()))
     PromiseFile(folder.unfinished("promise"), wal::File::Mode::update).publish(folder);
   folder.remove_unfinished();
-  // From the last, since a gap before a spare would look like a loss in a folder without a manifest.
-  for (const auto& file : contents.log.unused | std::views::reverse) directory.remove(file.filename());
-  PromiseFile promise(folder.promise(), wal::File::Mode::update);
+  // From the last, and the first spare only once there is a manifest, since an old folder needs it.
+  const std::filesystem::path first_spare = wal::segment_path(folder.path(), contents.log.next_number);
+  const bool keeps_spare =
+      contents.manifest.folder_id == 0 && folder.holds(directory / first_spare.filename().string());
+  for (const auto& file : contents.log.unused | std::views::reverse) {
+    if (!keeps_spare || file != first_spare) directory.remove(file.filename());
+  }
+  PromiseFile promise = PromiseFile::take_over(folder);
   if (promise.promise() != contents.promise) promise.save(contents.promise);
   promise.settle(contents.catalog.end());
   promise.note_origin(contents.checkpoint.origin());
+  if (keeps_spare) directory.remove(first_spare.filename());
   return promise;
 }
 

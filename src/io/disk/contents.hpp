@@ -40,8 +40,9 @@ struct Contents {
 
   bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
   void tell_of_old_damage() const;
-  // Throws wal::Damage if the log's tail is torn and `last-batch` was removed. A salvage passes that.
-  void expect_note_of_torn_tail(const Folder& folder) const;
+  // Throws wal::Damage if the log may have lost its end, and the file that would tell has gone: `last-batch`,
+  // or the first spare of an old folder. A salvage passes that.
+  void expect_sure_end(const Folder& folder) const;
 
   log::Promise promise;
   Manifest manifest;
@@ -54,6 +55,7 @@ struct Contents {
   Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end, bool salvages);
   wal::Survey survey(const Folder& folder, std::optional<Position> known_end, bool salvages);
   void expect_newest_segment(const Folder& folder) const;
+  wal::Damage damaged_end(const Folder& folder) const;
 };
 
 // Removes what crashes left behind, and syncs the rest. Returns the promise, open for saving.

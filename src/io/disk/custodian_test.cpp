@@ -2,6 +2,7 @@
 #include "disk/promise_file.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "wal/last_batch.hpp"
+#include "wal/slot.hpp"
 
 namespace tidecast::disk::test {
 namespace {
@@ -246,7 +247,8 @@ TEST_F(WatchTest, RotInTheNewerCopyOfThePromiseTakesBackNoVote) {
     Voter voter(options);
     write(voter, 1);
     voter.save({.epoch = Epoch{7}});
-    const std::uint64_t newer = PromiseFile(promise, wal::File::Mode::read).saves() % 2 * wal::kBlock;
+    const std::uint64_t newer =
+        PromiseFile(promise, wal::File::Mode::read).saves() % 2 * wal::kSlotBytes + wal::kBlock;
     const auto written = fs::last_write_time(promise);
     flip_byte(promise, newer + 100);
     fs::last_write_time(promise, written);
@@ -455,6 +457,7 @@ TEST_F(WatchTest, OldSegmentsAreProofreadInTurnsAndHoldUpNothingThatAStartNeeds)
 
 TEST_F(WatchTest, ABadSectorThatShowsAsAnOldSegmentIsMeasuredIsMended) {
   for (int start = 0; start < 2; ++start) {
+    if (start > 0) end_segment(options.folder);
     Voter voter(options);
     write(voter, 1);
   }
@@ -558,12 +561,13 @@ TEST_F(WatchTest, AStrayMarkOfARestoreIsPutAside) {
 TEST_F(WatchTest, ASegmentWhoseFirstBatchWasTornIsNotDamaged) {
   options.proofread_rest = 1ms;
   Voter(options).acknowledge(log);
+  end_segment(options.folder);
   const std::string promise = bytes_in(options.folder / "promise");
   const log::Point kept = log.end();
   log.write(2, 3000);
   Voter(options).sync(log);
   // As a power cut during that write leaves them.
-  ruin_batch(segment(2), 5000);
+  tear_batch(segment(2), 5000);
   std::ofstream(options.folder / "promise", std::ios::binary) << promise;
   fs::remove(options.folder / wal::kLastBatchFile);
   log.cut(kept);

@@ -58,6 +58,16 @@ TEST_F(DiskTest, OnlyInitFoundsAFolder) {
   EXPECT_EQ(fs::status(scratch / "new").permissions(), fs::perms::owner_all);
 }
 
+TEST_F(DiskTest, ARestartGoesOnInTheSameSegment) {
+  for (int start = 0; start < 20; ++start) {
+    Voter voter(options);
+    if (start > 0) expect_whole_log(voter);
+    fill(voter, 2, 900);
+  }
+  EXPECT_LE(wal::segment_numbers(options.folder).size(), 4);  // With the spares.
+  EXPECT_TRUE(std::ranges::equal(Voter(options).read_log(Sequence{1}), log.range({}, log.end().position)));
+}
+
 TEST_F(DiskTest, AFolderHasOneUser) {
   const Voter voter(options);
   EXPECT_THAT(start_error(), HasSubstr("in use"));
@@ -78,10 +88,13 @@ TEST_F(DiskTest, RecoveryAppliesOnlyWhatARecordCallsCommitted) {
 TEST_F(DiskTest, AnEmptyFolderOfAnOlderVersionDoesNotPassForANewOne) {
   EXPECT_FALSE(Voter(options).disk.recovered().promise.has_run_empty);
   {
-    const Folder folder(options.folder, Folder::Access::create);
-    wal::File file(folder.promise(), wal::File::Mode::update);
-    // Those versions have zeros in the later fields.
-    for (const std::uint64_t offset : {0UL, wal::kBlock}) wal::write_label(file, offset, kPromiseMagic, {});
+    // A label of version 5, which has zeros in the later fields.
+    std::string label = std::string(kPromiseMagic) + '\5';
+    label.resize(wal::kBlock - sizeof(std::uint32_t));
+    label += to_text(bytes_of(wal::checksum(to_bytes(label))));
+    fs::remove_all(options.folder);
+    fs::create_directory(options.folder);
+    std::ofstream(options.folder / "promise", std::ios::binary) << label << label;
   }
   EXPECT_TRUE(Voter(options).disk.recovered().promise.has_run_empty);
 }
@@ -130,6 +143,7 @@ TEST_F(DiskTest, DamageBeforeTheLastBatchStopsTheStart) {
     Voter voter(options);
     fill(voter, 3, 900);
   }
+  end_segment(options.folder);
   {
     Voter voter(options);
     fill(voter, 3, 900);
@@ -158,9 +172,10 @@ TEST_F(DiskTest, DamageToASyncedLastBatchStopsTheStartAfterACrashToo) {
   }
   fs::rename(scratch / "before the stop", promise);
   for (const int offset : {0, 20, 1000}) {
-    ruin_batch(segment(1), 5 * wal::kBlock + offset);
+    fs::copy_file(segment(1), scratch / "whole");
+    tear_batch(segment(1), 5 * wal::kBlock + offset);
     EXPECT_THAT(start_error(), AllOf(HasSubstr(segment(1).string()), HasSubstr("it was synced")));
-    ruin_batch(segment(1), 5 * wal::kBlock + offset);
+    fs::rename(scratch / "whole", segment(1));
   }
   flip_byte(options.folder / wal::kLastBatchFile, 10);  // A power cut may tear that file.
   Voter voter(options);
@@ -187,6 +202,7 @@ TEST_F(DiskTest, ARecordThatWasDamagedInTheRingIsNotLogged) {
 
 TEST_F(DiskTest, AMissingOrShortFileStopsTheStart) {
   for (int start = 0; start < 3; ++start) {
+    if (start > 0) end_segment(options.folder);
     Voter voter(options);
     fill(voter, 1, 10);
   }
@@ -363,12 +379,13 @@ TEST_F(DiskTest, PaddingDoesNotCountAsRetainedLog) {
 
 TEST_F(DiskTest, FreeingTheEndOfASegmentKeepsItsTornFirstBatch) {
   Voter(options).acknowledge(log);
+  end_segment(options.folder);
   fs::copy(options.folder / "promise", scratch / "promise");
   const log::Point kept = log.end();
   log.write(2, 3000);
   Voter(options).sync(log);
   // As a power cut during that write leaves them.
-  ruin_batch(segment(2), 5000);
+  tear_batch(segment(2), 5000);
   fs::rename(scratch / "promise", options.folder / "promise");
   fs::remove(options.folder / wal::kLastBatchFile);
   log.cut(kept);

@@ -72,6 +72,7 @@ void inspect_segment(const fs::path& path, const Report& report) {
   const wal::Extent extent = wal::check_segment(reader);
   report("batches", fmt::format("{}, in {} of {} bytes", extent.batches, extent.used, reader.label().size));
   if (extent.batches > 0) report("positions", fmt::format("{} to {}", extent.start.value, extent.end.value));
+  if (extent.damaged) throw wal::damaged_last_batch(path, extent.used);
   report_tail(extent.torn, report);
   if (!extent.mendable.empty()) report_bad_blocks({reader.label().number}, report);
 }
@@ -93,9 +94,9 @@ void inspect_folder(const fs::path& path, const Report& report) {
   contents.for_each_record(log.start,
                            [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
   if (last_unix_ns) report_last_record(*last_unix_ns, report);
+  contents.expect_sure_end(folder);
   report_tail(contents.log.torn, report);
   report_bad_blocks(contents.catalog.with_bad_blocks(), report);
-  contents.expect_note_of_torn_tail(folder);
   if (contents.old_damage) throw wal::Damage(*contents.old_damage);
 }
 
@@ -175,7 +176,7 @@ void inspect_file(const fs::path& path, const Report& report) {
   } else if (magic == kCheckpointMagic || magic == kBackupMagic) {
     report("kind", magic == kBackupMagic ? "backup" : "checkpoint");
     inspect_snapshot(path, nullptr, report);
-  } else if (magic == kPromiseMagic || path.filename() == "promise") {  // Its first copy may be torn.
+  } else if (magic == kPromiseMagic || path.filename() == "promise") {  // Its magic may be damaged.
     report("kind", "promise");
     report_promise(PromiseFile(path, wal::File::Mode::read).promise(), report);
   } else if (magic == kArchiveMagic) {

@@ -18,7 +18,9 @@ constexpr Duration kSlowSync = 20ms;
 
 LogThread::LogThread(const Parts& parts)
     : parts_(parts),
-      writer_(parts.catalog, [&keeper = parts.keeper] { return keeper.take_spare(); }),
+      writer_(
+          parts.catalog, [&keeper = parts.keeper] { return keeper.take_spare(); },
+          parts.keeper.take_resumed()),
       asked_(writer_.end()),
       taken_to_(writer_.end()),
       synced_(writer_.end()),

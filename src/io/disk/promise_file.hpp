@@ -23,20 +23,25 @@ struct Manifest {
   bool operator==(const Manifest&) const = default;
 };
 
-// Two labels, written in turn: a save costs one sync, and a torn one leaves the last promise whole.
+// A label, and two slots that are written in turn: a save costs one sync, and a torn one leaves the last
+// promise whole.
 class PromiseFile {
  public:
   static void create(const Folder& folder, const log::Promise& promise, const wal::LogEnd& log = {});
   // Under an unfinished name, so that it counts only after publish(). Its count of saves goes on from
   // `saves`.
   static PromiseFile draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest,
-                           std::uint64_t saves = 0);
+                           std::uint64_t saves = 0, const LogOrigin& origin = {});
+  // Opens a folder's promise for saving. First it gives it today's format, and its parity if that was torn.
+  static PromiseFile take_over(const Folder& folder);
 
   // Throws wal::Damage.
   PromiseFile(const wal::Entry& entry, wal::File::Mode mode);
 
   const log::Promise& promise() const { return promise_; }
   std::uint64_t saves() const { return saves_; }
+  // Of its last save.
+  bool has_bad_block() const { return has_bad_block_; }
   const Manifest& manifest() const { return manifest_; }
   void save(const log::Promise& promise) { save(promise, manifest_); }
   // Saves that end if it lies in another segment than the last, or if a remake has just ended. So it does if
@@ -48,7 +53,7 @@ class PromiseFile {
   // Saves that the folder holds this log and no other, unless it says so already.
   void settle(const wal::LogEnd& log);
   // Saves that end, as at a clean stop. Damage to the last batch can then no longer pass for a torn write,
-  // and both labels hold the same promise.
+  // and both slots hold the same promise.
   void seal(const wal::LogEnd& log);
   void publish(const Folder& folder) { file_.rename(folder.promise().name(), opened_bytes_); }
 
@@ -57,6 +62,8 @@ class PromiseFile {
 
   wal::File file_;
   std::uint64_t opened_bytes_ = file_.size();  // Before it was read.
+  bool is_legacy_ = false;
+  bool has_bad_block_ = false;
   std::uint64_t saves_ = 0;
   log::Promise promise_;
   Manifest manifest_;

@@ -58,14 +58,15 @@ void Proofreader::run(const std::stop_token& stop) {
   }
 }
 
-// Either copy alone would pass at a start, but the older one takes back the last save.
+// A start would pass a last save that has used up its parity, or that has gone without a trace.
 void Proofreader::read_promise(const wal::Entry& file) const {
   const std::uint64_t saves = log_.promise_saves();
-  // A save can tear the newer copy under a read, but only once another has replaced the older.
+  // A save can tear the last one under a read, but only once another has replaced the one before.
   for (int read = 0; read < 2; ++read) {
-    if (PromiseFile(file, wal::File::Mode::read).saves() >= saves) return;
+    const PromiseFile found(file, wal::File::Mode::read);
+    if (found.saves() > saves || (found.saves() == saves && !found.has_bad_block())) return;
   }
-  throw wal::Damage(file, "its newer copy is not valid");
+  throw wal::Damage(file, "its last save is not valid");
 }
 
 void Proofreader::read_checkpoint() {
@@ -139,7 +140,7 @@ std::uint64_t Proofreader::read_batches(wal::SegmentReader& reader, const wal::P
   std::uint64_t offset = wal::kBlock;
   for (Position reached = place.segment.start; reached < place.end;) {
     const auto batch = reader.header_at(offset);
-    if (!batch || !reader.records_of(*batch) || reader.has_bad_block(*batch)) throw damage_at(reader, offset);
+    if (!batch || !reader.records_of(*batch) || reader.has_bad_block()) throw damage_at(reader, offset);
     reached = batch->end();
     pace(batch->next_offset() - offset);
     offset = batch->next_offset();

@@ -26,6 +26,7 @@ class RebuildTest : public testing::Test {
     log.commit();
     log.write(6, 100);
     Voter({.folder = old}).sync(log);
+    end_segment(old);
   }
 
   void back_up(const Log& source) const {
@@ -496,25 +497,34 @@ TEST_F(RebuildTest, NoLastBatchIsLeftOutInSilence) {
     log.write(1, 100);
     voter.sync(log);
   }
-  const auto expect_told = [&](std::size_t from, std::size_t size, bool leaves_trace) {
+  enum class Tail { whole, torn, damaged };
+  const auto expect_told = [&](auto harm, std::size_t from, std::size_t size, Tail tail) {
     SCOPED_TRACE(fmt::format("{} bytes at {}", size, from));
     for (const fs::path& folder : {cut, options.folder}) fs::remove_all(folder);
     fs::create_directory(cut);
     const fs::path segment = wal::segment_path(cut, 2);
     for (const fs::path& file : {cut / "promise", wal::segment_path(cut, 1), segment})
       fs::copy_file(old / file.filename(), file);
-    for (std::size_t byte = from; byte < from + size; ++byte) ruin_batch(segment, 3 * wal::kBlock + byte);
-    EXPECT_EQ(facts(cut)["tail"] != "whole", leaves_trace);
+    for (std::size_t byte = from; byte < from + size; ++byte) harm(segment, 3 * wal::kBlock + byte);
+    if (tail == Tail::damaged) {
+      EXPECT_THAT(error_of([&] { facts(cut); }), HasSubstr("was not torn"));
+    } else {
+      EXPECT_EQ(facts(cut)["tail"] == "whole", tail == Tail::whole);
+    }
     options.log = cut;
     for (const Rebuilt& rebuilt : {restore(options), recover_accepting_loss(cut)}) {
       EXPECT_THAT(describe(rebuilt), HasSubstr("ended at write 12 in epoch 1, and cannot show"));
-      EXPECT_EQ(describe(rebuilt).find("may have been acknowledged") != std::string::npos, leaves_trace);
+      EXPECT_EQ(describe(rebuilt).find("may have been acknowledged") != std::string::npos,
+                tail != Tail::whole);
     }
   };
-  expect_told(sizeof(wal::BatchHeader), 1, true);
-  expect_told(offsetof(wal::BatchHeader, salt), 1, true);
-  expect_told(offsetof(wal::BatchHeader, position), 1, true);
-  expect_told(0, sizeof(wal::BatchHeader), false);
+  expect_told(ruin_batch, sizeof(wal::BatchHeader), 1, Tail::damaged);
+  expect_told(ruin_batch, offsetof(wal::BatchHeader, salt), 1, Tail::damaged);
+  expect_told(ruin_batch, offsetof(wal::BatchHeader, position), 1, Tail::damaged);
+  expect_told(ruin_batch, 0, sizeof(wal::BatchHeader), Tail::damaged);
+  expect_told(tear_batch, 0, 1, Tail::torn);
+  expect_told(tear_batch, wal::kSector, 1, Tail::torn);
+  expect_told(tear_batch, 0, wal::kBlock, Tail::whole);
 }
 
 TEST_F(RebuildTest, RecoveryNeedsAStoppedVoterWithData) {

@@ -38,7 +38,9 @@ SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpo
       in_flight_(std::min(in_flight, options.checkpoint_after)),
       retention_(options, largest_),
       next_made_(contents.log.next_number),
-      next_taken_(contents.log.next_number) {
+      next_taken_(contents.log.next_number),
+      resumed_(wal::resume(catalog_.folder(), contents.log)) {
+  if (resumed_) last_taken_bytes_ = resumed_->segment.label.size - resumed_->segment.written;
   totals_.retained_bytes = with_unfilled(retention_.bytes(catalog_, room_for_log()));
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -179,12 +181,12 @@ wal::Spare SegmentKeeper::make_spare() {
     if (!doomed_) doomed_ = catalog_.take_abandoned();
     if (!doomed_) doomed_ = trim(is_room_short);
     if (!is_room_short) {
-      if (doomed_ && doomed_->size >= usual) return recycle_doomed();
+      if (doomed_ && doomed_->is_stamped && doomed_->size >= usual) return recycle_doomed();
       remove_doomed();
       return wal::create_spare(catalog_.folder(), next_made_, usual, largest_);
     }
     if (!doomed_ && removed_.empty()) return make_spare_in_little_room(room, may_take_room);
-    if (doomed_) {
+    if (doomed_ && doomed_->is_stamped) {
       const auto size = static_cast<std::int64_t>(doomed_->size);
       const bool fits =
           room >= (doomed_->is_reserved() ? 0 : size) && doomed_->size <= segment_size_in(room + size);

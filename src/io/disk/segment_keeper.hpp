@@ -16,6 +16,8 @@ class SegmentKeeper {
   SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure,
                 Totals& totals, std::uint64_t in_flight);
 
+  // For the log's writer, once.
+  std::optional<wal::Resumed> take_resumed() { return std::exchange(resumed_, std::nullopt); }
   // For the log's thread. Throws once the disk has failed.
   wal::Spare take_spare();
   // Waits until take_spare() would not. False, after a short while, if none can be made for now.
@@ -80,6 +82,7 @@ class SegmentKeeper {
   std::atomic<std::chrono::milliseconds> log_lasts_{};
   std::atomic<std::uint64_t> next_made_;
   std::uint64_t next_taken_;
+  std::optional<wal::Resumed> resumed_;
   // Out of the log, and still on disk. It must go before any later one, or a start would find a gap.
   std::optional<wal::Segment> doomed_;
   std::vector<wal::File> removed_;

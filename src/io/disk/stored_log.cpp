@@ -88,7 +88,7 @@ StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
     cluster_ = label.cluster;
     const std::optional<wal::BatchHeader> synced = wal::read_last_batch(path);  // First, since it may grow.
     const wal::Survey log = survey_archive();
-    has_lost_end_ = synced && synced->end() > log.end;
+    has_lost_end_ = log.damaged || (synced && synced->end() > log.end);
     is_torn_ = log.torn;
     catalog_ = &archive_.emplace(path, log, log::Point{});
   } else {

@@ -79,7 +79,7 @@ class PowerCuts {
   }
 
  private:
-  static constexpr std::size_t kSector = 512;
+  static constexpr std::size_t kSector = wal::kSector;
 
   void keep_names() {
     synced_names_ = scratch_ / std::to_string(++folder_syncs_);
@@ -96,15 +96,18 @@ class PowerCuts {
     fs::resize_file(to, fs::file_size(from));
   }
 
-  // From some sector on, or here and there, the write leaves old bytes, zeros or noise.
+  // From some sector on, or here and there, the write leaves old bytes or zeros, or noise in one block and
+  // old bytes in the rest. More noise than that is damage.
   void tear(const fs::path& image, std::uint64_t offset, const std::string& old) {
     std::fstream file(image, std::ios::in | std::ios::out | std::ios::binary);
     const std::uint64_t first = random_.below(old.size() / kSector + 1) * kSector;
     const double share = random_.chance(0.5) ? 1 : 0.3;
     const std::uint64_t remains = random_.below(3);
-    for (std::size_t at = random_.chance(0.3) ? 0 : first; at < old.size(); at += kSector) {
-      std::string sector = remains == 0 ? old.substr(at, kSector) : std::string(kSector, '\0');
-      if (remains == 1) std::ranges::generate(sector, [&] { return static_cast<char>(random_.next()); });
+    const std::uint64_t from = random_.chance(0.3) ? 0 : first;
+    for (std::size_t at = from; at < old.size(); at += kSector) {
+      std::string sector = remains == 2 ? std::string(kSector, '\0') : old.substr(at, kSector);
+      if (remains == 1 && at / wal::kBlock == from / wal::kBlock)
+        std::ranges::generate(sector, [&] { return static_cast<char>(random_.next()); });
       if (random_.chance(share)) file.seekp(offset + at) << sector;
     }
   }

@@ -10,7 +10,7 @@
 #include "base/test_scratch.hpp"
 #include "disk/disk.hpp"
 #include "snapshot/snapshot.hpp"
-#include "wal/segment.hpp"
+#include "wal/survey.hpp"
 #include "writes/applier.hpp"
 #include "writes/change_encoder.hpp"
 
@@ -30,6 +30,22 @@ inline void flip_byte(const fs::path& path, std::uint64_t offset) {
 inline void ruin_batch(const fs::path& segment, std::uint64_t offset) {
   flip_byte(segment, offset);
   flip_byte(segment, offset + wal::kBlock);
+}
+
+inline void write_at(const fs::path& path, std::uint64_t offset, const std::string& bytes) {
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary).seekp(offset) << bytes;
+}
+
+// The same, but as a power cut leaves them, so that only other files can show that the batch was synced.
+inline void tear_batch(const fs::path& segment, std::uint64_t offset) {
+  for (const std::uint64_t byte : {offset, offset + wal::kBlock})
+    write_at(segment, byte - byte % wal::kSector, std::string(wal::kSector, '\0'));
+}
+
+// Frees the end of a stopped voter's newest segment, so that its next start begins another.
+inline void end_segment(const fs::path& folder) {
+  const wal::Segment newest = wal::survey(folder, 0).segments.back();
+  wal::File(wal::segment_path(folder, newest.number), wal::File::Mode::update).free_from(newest.used);
 }
 
 template <class Call>

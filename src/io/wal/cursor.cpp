@@ -78,7 +78,7 @@ Bytes Cursor::rest_of_batch(const Place& place) {
       catalog_.move(pin_, position_, Clock::now());  // Trimmed meanwhile is not damaged.
       throw Damage(reader_->path(), fmt::format("the batch at byte {} is not valid", offset_));
     }
-    if (reader_->has_bad_block(*batch)) catalog_.note_bad_block(segment.number);
+    if (reader_->has_bad_block()) catalog_.note_bad_block(segment.number);
     offset_ = batch->next_offset();
     if (batch->end() > position_) rest_ = skip_records(*records, position_ - batch->position);
   }

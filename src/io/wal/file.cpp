@@ -9,9 +9,9 @@ namespace tidecast::wal {
 namespace {
 
 // It asks for no time, which would make the next write change the file's metadata.
-struct statx status_of(const Fd& fd, const std::filesystem::path& path) {
+struct statx status_of(const Fd& fd, const std::filesystem::path& path, unsigned more = 0) {
   struct statx status{};
-  if (::statx(fd.get(), "", AT_EMPTY_PATH, STATX_NLINK | STATX_SIZE, &status) != 0)
+  if (::statx(fd.get(), "", AT_EMPTY_PATH, STATX_NLINK | STATX_SIZE | more, &status) != 0)
     fail_errno("cannot examine {}", path.string());
   return status;
 }
@@ -47,6 +47,11 @@ File::File(Entry entry, Mode mode) : entry_(std::move(entry)) {
 std::uint64_t File::size() const { return status_of(fd_, path()).stx_size; }
 
 bool File::is_removed() const { return status_of(fd_, path()).stx_nlink == 0; }
+
+bool File::is_reserved() const {
+  const struct statx status = status_of(fd_, path(), STATX_BLOCKS);
+  return status.stx_blocks * S_BLKSIZE >= status.stx_size;
+}
 
 void File::expect_whole(std::uint64_t size) const {
   const struct statx status = status_of(fd_, path());

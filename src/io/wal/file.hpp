@@ -10,7 +10,7 @@
 
 namespace tidecast::wal {
 
-// The most that a power cut is assumed to tear, and the alignment of direct I/O.
+// The alignment of direct I/O. No write shares one with what was synced before.
 constexpr std::size_t kBlock = 4096;
 
 constexpr std::uint64_t whole_blocks(std::uint64_t bytes) { return round_up(bytes, kBlock); }
@@ -29,6 +29,8 @@ class File {
   const std::filesystem::path& path() const { return entry_; }
   std::uint64_t size() const;
   bool is_removed() const;
+  // Whether it takes the room for all of its size.
+  bool is_reserved() const;
   // Throws Missing unless it still has a name, and this size.
   void expect_whole(std::uint64_t size) const;
 

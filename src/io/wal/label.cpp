@@ -23,9 +23,9 @@ void write_label(File& file, std::uint64_t offset, std::string_view magic, Bytes
   file.write(offset, block);
 }
 
-std::uint32_t version_of(const File& file) {
+std::uint32_t version_of(const File& file, std::uint64_t offset) {
   alignas(kBlock) std::array<std::byte, kBlock> block{};
-  file.read(0, block);
+  file.read(offset, block);
   return load<std::uint32_t>(&block[kVersionAt]);
 }
 

@@ -14,8 +14,8 @@ void write_label(File& file, std::uint64_t offset, std::string_view magic, Bytes
 // Empty unless a whole label with this magic is there. Throws if it is of another version.
 std::optional<Buffer> read_label(const File& file, std::uint64_t offset, std::string_view magic);
 
-// Of a file whose first label is valid.
-std::uint32_t version_of(const File& file);
+// Of a valid label.
+std::uint32_t version_of(const File& file, std::uint64_t offset = 0);
 
 template <Plain Fields>
 Fields read_first_label(const File& file, std::string_view magic) {

@@ -1,5 +1,5 @@
-// A copy of the header of a log's last synced batch, in a file of its own. With it, damage to that batch does
-// not pass for a torn write.
+// A copy of the header of a log's last synced batch, in a file of its own. With it, not even damage that
+// leaves that batch's sectors as if unwritten passes for a torn write.
 //
 // It is written after the batch's sync. A voter syncs it only after batches that shared a sync, so it usually
 // costs no wait for the disk. It may be old, torn or missing, and then shows less. But it never names a batch

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "wal/legacy_batch.hpp"
 #include "wal/parity.hpp"
 
 namespace tidecast::wal {
@@ -13,18 +14,6 @@ constexpr std::size_t kReadAhead = 1 << 20;
 
 std::uint32_t checksum_of(const BatchHeader& header) {
   return checksum(bytes_of(header).first(offsetof(BatchHeader, header_checksum)));
-}
-
-std::optional<Bytes> checked_records(const BatchHeader& batch, Bytes blocks) {
-  const Bytes records = blocks.subspan(sizeof batch, batch.size);
-  return checksum(records) == batch.records_checksum ? std::optional(records) : std::nullopt;
-}
-
-bool are_intact(Bytes records) try {
-  log::expect_intact(records);
-  return true;
-} catch (const Error&) {
-  return false;
 }
 
 }  // namespace
@@ -49,18 +38,10 @@ std::optional<std::uint64_t> segment_number(const std::filesystem::path& file) {
 
 BatchHeader encode_batch(BatchHeader header, Bytes records, std::byte* to) {
   header.size = records.size();
-  header.parity_blocks = 1;
-  std::byte* body = to + sizeof header;
-  std::byte* parity = to + header.file_bytes() - kBlock;
-  std::memset(parity - kBlock, 0, kBlock);  // The padding.
-  if (!records.empty()) {
-    std::memcpy(body, records.data(), records.size());
-    header.previous = load<log::RecordHeader>(body).previous;
-  }
-  header.records_checksum = checksum({body, records.size()});
+  header.form = BatchForm::stamped;
+  if (!records.empty()) header.previous = load<log::RecordHeader>(records.data()).previous;
   header.header_checksum = checksum_of(header);
-  store_at(to, header);
-  std::memcpy(parity, Parity(header.salt, {to, parity}).bytes().data(), kBlock);
+  stamp(tag_of(header.salt), header.offset, bytes_of(header), records, to);
   return header;
 }
 
@@ -87,8 +68,10 @@ void SegmentReader::set_settled(std::uint64_t offset) {
 
 std::optional<BatchHeader> SegmentReader::decode_header(Bytes block, std::uint64_t offset) const {
   const auto header = load<BatchHeader>(block.data());
-  const bool valid = header.salt == label_.salt && header.offset == offset && header.is_intact() &&
-                     header.file_bytes() <= kMaxBatchBytes && header.next_offset() <= label_.size;
+  const bool valid =
+      header.salt == label_.salt && header.offset == offset && header.is_intact() &&
+      (label_.is_stamped ? header.form == BatchForm::stamped : header.form < BatchForm::stamped) &&
+      header.file_bytes() <= kMaxBatchBytes && header.next_offset() <= label_.size;
   return valid ? std::optional(header) : std::nullopt;
 }
 
@@ -104,7 +87,7 @@ std::optional<BatchHeader> SegmentReader::rebuild_header(std::uint64_t offset) {
       std::min({offset + kMaxBatchBytes, label_.size, settled_ > 0 ? settled_ : UINT64_MAX});
   if (end <= offset || end % kBlock != 0) return std::nullopt;
   const Bytes blocks = view(offset, end);
-  Parity first(label_.salt);
+  Parity first(label_.is_stamped ? static_cast<std::uint32_t>(tag()) : label_.salt);
   for (std::size_t size = 2 * kBlock; size <= blocks.size(); size += kBlock) {
     first.add(blocks.subspan(size - kBlock, kBlock));
     const auto header = decode_header(first.bytes(), offset);
@@ -122,31 +105,43 @@ std::optional<BatchHeader> SegmentReader::first_header_in(std::uint64_t from, st
 
 std::optional<Bytes> SegmentReader::records_of(const BatchHeader& batch) {
   const Bytes blocks = view(batch.offset, batch.next_offset());
-  const auto records = checked_records(batch, blocks);
-  return records || batch.parity_blocks == 0 ? records : rebuild_records(batch, blocks);
-}
-
-// The parity shows what is wrong, and only the checksums show in which block.
-std::optional<Bytes> SegmentReader::rebuild_records(const BatchHeader& batch, Bytes blocks) {
-  const Parity error(label_.salt, blocks);
-  rebuilt_.assign(blocks.begin(), blocks.end() - kBlock);
-  for (std::size_t at = 0; at < rebuilt_.size(); at += kBlock) {
-    error.apply_to(&rebuilt_[at]);
-    if (const auto records = checked_records(batch, rebuilt_); records && are_intact(*records))
-      return records;
-    error.apply_to(&rebuilt_[at]);
+  if (batch.form != BatchForm::stamped) {
+    has_bad_block_ = legacy::has_bad_block(batch, blocks);
+    return legacy::records_of(batch, blocks, content_);
   }
-  return std::nullopt;
-}
-
-bool SegmentReader::has_bad_block(const BatchHeader& batch) {
-  return batch.parity_blocks > 0 && !Parity(label_.salt, view(batch.offset, batch.next_offset())).is_zero();
+  if (content_.size() < blocks.size()) content_.resize(blocks.size());
+  const std::size_t bad_blocks = StampedBlocks{batch.offset, blocks}.read(tag(), content_.data());
+  has_bad_block_ = bad_blocks > 0;
+  if (bad_blocks > 1) return std::nullopt;
+  return Bytes(content_).subspan(sizeof batch, batch.size);
 }
 
 bool SegmentReader::has_trace_at(std::uint64_t offset, std::optional<Position> position) {
   if (offset >= label_.size) return false;
   const auto header = load<BatchHeader>(view(offset, offset + kBlock).data());
   return header.salt == label_.salt || (header.offset == offset && header.position == position);
+}
+
+// A whole batch that cannot be read has two bad blocks. Without its header, it ends where the unwritten
+// begins.
+bool SegmentReader::is_damaged_at(std::uint64_t offset) {
+  if (!label_.is_stamped || offset >= label_.size) return false;
+  const auto header = decode_header(view(offset, offset + kBlock), offset);
+  const std::uint64_t end = header ? header->next_offset() : std::min(offset + kMaxBatchBytes, label_.size);
+  for (int bad_blocks = 0; offset < end; offset += kBlock) {
+    const StampedBlocks block{offset, view(offset, offset + kBlock)};
+    if (block.has_unwritten_sector(tag())) break;
+    if (!block.is_written(tag()) && ++bad_blocks == 2) return true;
+  }
+  return false;
+}
+
+bool SegmentReader::is_unwritten_from(std::uint64_t offset) {
+  if (!label_.is_stamped) return false;
+  for (; offset < label_.size; offset += kBlock) {
+    if (StampedBlocks{offset, view(offset, offset + kBlock)}.shows(tag())) return false;
+  }
+  return true;
 }
 
 Bytes SegmentReader::view(std::uint64_t from, std::uint64_t to) {
@@ -168,7 +163,11 @@ void mend_batch(const Entry& segment, std::uint64_t offset) {
   const auto records = batch ? reader.records_of(*batch) : std::nullopt;
   if (!records) throw Damage(segment, fmt::format("the batch at byte {} is not valid", offset));
   const Mapping whole = aligned_memory(kMaxBatchBytes);
-  encode_batch(*batch, *records, whole.data());
+  if (batch->form == BatchForm::stamped) {
+    encode_batch(*batch, *records, whole.data());
+  } else {
+    legacy::encode_again(*batch, *records, whole.data());
+  }
   File file(segment, File::Mode::update);
   // A power cut may tear what is written here. So the parity goes first, and no sound block is touched.
   for (std::uint64_t at = batch->file_bytes(); at > 0;) {

@@ -1,8 +1,9 @@
-// One file of the log: a label, then batches of whole records, each in blocks of its own, with their parity.
+// One file of the log: a label, then batches of whole records, each in stamped blocks of its own.
 #pragma once
 
 #include "log/record.hpp"
 #include "wal/label.hpp"
+#include "wal/stamps.hpp"
 
 namespace tidecast::wal {
 
@@ -17,18 +18,23 @@ struct SegmentLabel {
   // pass for a batch.
   std::uint64_t salt = 0;
   std::uint64_t grown_size = 0;  // The one other size that the file may have. Zero before version 5.
+  // One from version 7 on. Then each later sector of the file is zeros or has a stamp, if only an old one.
+  std::uint64_t is_stamped = 0;
 };
+
+// The first two are those of versions 1 to 5, and of version 6.
+enum class BatchForm : std::uint32_t { plain, with_parity, stamped };
 
 struct BatchHeader {
   std::uint64_t salt = 0;
   std::uint64_t offset = 0;  // In the file.
   Position position;
-  Sequence previous;                    // Of its first record.
-  std::uint32_t size : 24 = 0;          // Of its records. Zero in the batch that marks a truncation.
-  std::uint32_t parity_blocks : 8 = 0;  // One, or zero before version 6.
+  Sequence previous;            // Of its first record.
+  std::uint32_t size : 24 = 0;  // Of its records. Zero in the batch that marks a truncation.
+  BatchForm form : 8 = BatchForm::plain;
   // The bytes of the file just before it that share its sync. Zero before version 5.
   std::uint32_t unsynced = 0;
-  std::uint32_t records_checksum = 0;
+  std::uint32_t legacy_checksum = 0;  // Of the records, if they have no stamps.
   std::uint32_t header_checksum = 0;
 
   bool is_intact() const;
@@ -36,11 +42,12 @@ struct BatchHeader {
   // All before this offset was synced before the batch was written.
   std::uint64_t synced_offset() const { return offset - unsynced; }
   std::uint64_t file_bytes() const {
-    return whole_blocks(sizeof(BatchHeader) + size) + parity_blocks * kBlock;
+    if (form == BatchForm::stamped) return stamped_bytes(sizeof(BatchHeader) + size);
+    return whole_blocks(sizeof(BatchHeader) + size) + (form == BatchForm::with_parity ? kBlock : 0);
   }
   std::uint64_t next_offset() const { return offset + file_bytes(); }
 };
-static_assert(sizeof(BatchHeader) + log::kMaxRecordBytes + kBlock <= kMaxBatchBytes);
+static_assert(stamped_bytes(sizeof(BatchHeader) + log::kMaxRecordBytes) <= kMaxBatchBytes);
 
 std::string segment_name(std::uint64_t number);
 std::filesystem::path segment_path(const std::filesystem::path& folder, std::uint64_t number);
@@ -69,16 +76,20 @@ class SegmentReader {
   std::optional<BatchHeader> first_header_in(std::uint64_t from, std::uint64_t to);
   // Valid until the next call.
   std::optional<Bytes> records_of(const BatchHeader& batch);
-  // Of a batch whose records can be read: whether its parity is used up.
-  bool has_bad_block(const BatchHeader& batch);
+  // Of the batch whose records it gave last: whether its parity is used up.
+  bool has_bad_block() const { return has_bad_block_; }
   // Whether any part of a header shows that a batch was begun there. It would start at `position`.
   bool has_trace_at(std::uint64_t offset, std::optional<Position> position);
+  // Of a place where no batch can be read: whether stamps show that no unfinished write explains that.
+  bool is_damaged_at(std::uint64_t offset);
+  // Whether stamps show that no write has reached any sector from there on.
+  bool is_unwritten_from(std::uint64_t offset);
 
  private:
   void notice_growth();
+  Tag tag() const { return tag_of(label_.salt); }
   std::optional<BatchHeader> decode_header(Bytes block, std::uint64_t offset) const;
   std::optional<BatchHeader> rebuild_header(std::uint64_t offset);
-  std::optional<Bytes> rebuild_records(const BatchHeader& batch, Bytes blocks);
   Bytes view(std::uint64_t from, std::uint64_t to);
 
   File file_;
@@ -87,7 +98,8 @@ class SegmentReader {
   std::uint64_t from_ = 0;
   std::uint64_t to_ = 0;
   std::uint64_t settled_ = 0;
-  Buffer rebuilt_;  // The last batch that needed its parity.
+  Buffer content_;  // Of the batch that was read last.
+  bool has_bad_block_ = false;
 };
 
 // Writes the bad block of a batch that can be read again. Durable on return.

@@ -19,17 +19,26 @@ Extent follow_batches(SegmentReader& reader) {
   while (const auto batch = reader.header_at(extent.used)) {
     if (extent.batches == 0) extent.start = extent.end = batch->position;
     if (batch->position != extent.end || !reader.records_of(*batch)) break;
-    if (reader.has_bad_block(*batch)) extent.mendable.push_back(batch->offset);
+    if (reader.has_bad_block()) extent.mendable.push_back(batch->offset);
     ++extent.batches;
     extent.used = batch->next_offset();
     extent.end = batch->end();
   }
   extent.torn =
       reader.has_trace_at(extent.used, extent.batches > 0 ? std::optional(extent.end) : std::nullopt);
+  // A batch that is being written now may look damaged for a moment.
+  extent.damaged = reader.is_damaged_at(extent.used) &&
+                   SegmentReader(reader.path()).is_damaged_at(extent.used) &&
+                   !has_grown(reader.path(), extent);
+  extent.torn |= extent.damaged;
+  extent.is_rest_unwritten = !extent.torn && reader.is_unwritten_from(extent.used);
+  if (reader.label().is_stamped && !extent.is_rest_unwritten)
+    extent.torn |= !has_grown(reader.path(), extent);
   return extent;
 }
 
 void expect_no_more(SegmentReader& reader, Extent& extent) {
+  if (extent.is_rest_unwritten) return;
   const auto first_from = [&](std::uint64_t at) { return reader.first_header_in(at, reader.label().size); };
   auto later = first_from(extent.used + kBlock);
   for (; later && later->synced_offset() <= extent.used; later = first_from(later->next_offset()))
@@ -51,10 +60,15 @@ std::optional<Segment> read_start(SegmentReader& reader) {
                   .salt = label.salt,
                   .used = label.size,
                   .start = first->position,
-                  .is_used_exact = false};
+                  .is_used_exact = false,
+                  .is_stamped = label.is_stamped != 0};
   if (const auto filled = first->size > 0 ? first : reader.header_at(first->next_offset()))
     segment.previous = filled->previous;
   return segment;
+}
+
+Damage damaged_last_batch(const std::filesystem::path& segment, std::uint64_t offset) {
+  return {segment, fmt::format("the batch at byte {} is not valid, and was not torn", offset)};
 }
 
 Extent check_segment(SegmentReader& reader) {
@@ -101,6 +115,8 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
     found.segments.back().is_used_exact = true;
     found.end = extent.end;
     found.torn = extent.torn;
+    found.damaged = extent.damaged;
+    found.is_rest_unwritten = extent.is_rest_unwritten;
     found.mendable = std::move(extent.mendable);
   }
   for (const std::filesystem::path& path : blank) {

@@ -19,6 +19,7 @@ struct Segment {
   std::optional<Sequence> previous;  // Of its first record, if it has one.
   bool is_used_exact = true;         // Otherwise `used` is only its size.
   bool is_tail_freed = false;        // The blocks beyond `used` take no room.
+  bool is_stamped = true;            // Otherwise its bytes would look like damage if the file were reused.
 
   // All its blocks are known to be there.
   bool is_reserved() const { return is_used_exact && !is_tail_freed; }
@@ -45,7 +46,9 @@ struct Survey {
   std::vector<Segment> segments;        // Numbered without a gap.
   Position end;                         // Meaningless without segments.
   bool torn = false;                    // A batch was being written after `end`.
-  std::vector<std::uint64_t> mendable;  // As in Extent, for the last segment.
+  bool damaged = false;                 // As in Extent, for the last segment.
+  bool is_rest_unwritten = false;       // Likewise.
+  std::vector<std::uint64_t> mendable;  // Likewise.
   std::uint64_t next_number = 0;
   std::vector<std::filesystem::path> unused;  // Spares, and segments of other logs. In order.
   std::deque<Place> retained;                 // Empty until find_retained().
@@ -54,8 +57,8 @@ struct Survey {
 // Ignores segments outside [first_number, end_number). Reads the last segment whole and only the start of the
 // others, whose batches a Cursor checks. Throws Damage.
 //
-// It also searches the unwritten rest of that segment, and the spares, for batches that damage has cut off.
-// That is needless if the log ends at `known_end`.
+// It also searches the rest of that segment, and the spares, for batches that damage has cut off. The spares
+// are passed over if the log ends at `known_end`.
 Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
               std::optional<Position> known_end = {}, std::uint64_t end_number = UINT64_MAX);
 
@@ -77,8 +80,11 @@ struct Extent {
   Position start;
   Position end;
   bool torn = false;
+  bool damaged = false;                 // That last batch was written whole, and so may have been synced.
+  bool is_rest_unwritten = false;       // No write has reached anything beyond `used`.
   std::vector<std::uint64_t> mendable;  // The offsets of the batches that have one bad block.
 };
+Damage damaged_last_batch(const std::filesystem::path& segment, std::uint64_t offset);
 // Checks every batch. Only those of the last sync can be torn: a bad batch that a later header calls synced
 // throws Damage. A segment that is being written may have grown by the return.
 Extent check_segment(SegmentReader& reader);

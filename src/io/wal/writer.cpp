@@ -20,6 +20,7 @@ void reserve(File& file, std::uint64_t size) try { file.allocate(0, size); } cat
 
 Spare publish(File file, SegmentLabel label, std::uint64_t written) {
   label.salt = unpredictable<std::uint64_t>();
+  label.is_stamped = 1;
   write_label(file, 0, kSegmentMagic, bytes_of(label));
   file.sync();
   file.rename(segment_name(label.number), label.size);
@@ -37,6 +38,7 @@ Spare create_spare(const Directory& folder, std::uint64_t number, std::uint64_t 
 
 Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment& trimmed,
                     std::uint64_t grown_size) {
+  require(trimmed.is_stamped, "only a stamped segment is reused");
   File file(segment_path(folder, trimmed.number), File::Mode::update);
   file.rename(kUnfinished, file.size());  // Or a crash could leave the new label under the old name.
   file.evict();
@@ -45,12 +47,27 @@ Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment
                  trimmed.used);
 }
 
-SegmentWriter::SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare)
+std::optional<Resumed> resume(const Directory& folder, const Survey& log) {
+  if (!log.is_rest_unwritten) return std::nullopt;
+  const Segment& newest = log.segments.back();
+  File file(segment_path(folder, newest.number), File::Mode::update);
+  if (!file.is_reserved()) return std::nullopt;
+  auto label = read_first_label<SegmentLabel>(file, kSegmentMagic);
+  const std::uint64_t first_size = std::exchange(label.size, newest.size);
+  return Resumed{{label, std::move(file), newest.used}, first_size};
+}
+
+SegmentWriter::SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare,
+                             std::optional<Resumed> resumed)
     : catalog_(catalog),
       take_spare_(std::move(take_spare)),
       memory_(aligned_memory(kMaxBatchBytes)),
       end_(catalog.summary().end) {
   *memory_.data() = {};  // Finding a huge page can take milliseconds, so it is not left to the first batch.
+  if (!resumed) return;
+  offset_ = resumed_at_ = resumed->segment.written;
+  if (offset_ <= resumed->first_size) first_size_ = resumed->first_size;
+  segment_ = std::move(resumed->segment);
 }
 
 void SegmentWriter::append(Bytes records) {
@@ -92,7 +109,7 @@ void SegmentWriter::restart(Position end) {
 std::size_t SegmentWriter::fitting(Bytes records) const {
   if (!segment_ || offset_ + kBlock >= segment_->label.size) return 0;
   const std::size_t room =
-      std::min(kMaxBatchBytes, segment_->label.size - offset_) - sizeof(BatchHeader) - kBlock;
+      content_bytes(std::min(kMaxBatchBytes, segment_->label.size - offset_)) - sizeof(BatchHeader);
   if (records.size() <= room) return records.size();
   Bytes rest = records.first(room);
   while (log::take_record(rest)) {
@@ -141,8 +158,8 @@ void SegmentWriter::encode(Bytes records) {
   BatchHeader header{.salt = segment_->label.salt, .offset = offset_, .position = end_};
   if (!unsynced_.empty()) header.unsynced = offset_ - unsynced_.front().offset;
   header = encode_batch(header, records, memory_.data());
-  // Only now, so that the batch's checksum vouches for nothing that the records' own do not.
-  log::expect_intact({memory_.data() + sizeof header, records.size()});
+  log::expect_intact(
+      records);  // Only now, so that the stamps vouch for nothing that the records' sums do not.
   staged_ = header;
 }
 

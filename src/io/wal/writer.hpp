@@ -20,18 +20,27 @@ Spare create_spare(const Directory& folder, std::uint64_t number, std::uint64_t 
 Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment& trimmed,
                     std::uint64_t grown_size);
 
+// The newest segment of a log, to be filled further.
+struct Resumed {
+  Spare segment;  // Its batches end at `written`.
+  std::uint64_t first_size = 0;
+};
+// Empty if that segment is of an earlier version, has lost its room, or holds any part of a torn batch, which
+// a later one could be mistaken for.
+std::optional<Resumed> resume(const Directory& folder, const Survey& log);
+
 // Appends to the log. One thread. After it has thrown, nothing more may be written.
 class SegmentWriter {
  public:
   // `take_spare` returns the segment with the next number.
-  SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare);
+  SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare, std::optional<Resumed> resumed = {});
 
   // Of what it has written.
   Position end() const { return end_; }
   // The last that it has synced.
   const std::optional<BatchHeader>& last_batch() const { return last_batch_; }
   // Bytes of segments that it has used up.
-  std::uint64_t footprint() const { return left_behind_ + offset_; }
+  std::uint64_t footprint() const { return left_behind_ + offset_ - resumed_at_; }
 
   // Writes and syncs one batch: as many of these whole records as fit, and at least one.
   void append(Bytes records);
@@ -69,12 +78,13 @@ class SegmentWriter {
   Catalog& catalog_;
   std::function<Spare()> take_spare_;
   Mapping memory_;
-  std::optional<Spare> segment_;       // Never one from an earlier start, whose end may be torn.
+  std::optional<Spare> segment_;
   std::optional<BatchHeader> staged_;  // In `memory_`.
   std::vector<BatchHeader> unsynced_;  // All in `segment_`.
   std::optional<BatchHeader> last_batch_;
   std::optional<std::uint64_t> first_size_;
   std::uint64_t offset_ = 0;
+  std::uint64_t resumed_at_ = 0;
   std::uint64_t left_behind_ = 0;
   Position end_;
 };

@@ -1,4 +1,4 @@
-#include "disk/old_folders.hpp"
+#include "disk/legacy_folders.hpp"
 
 #include <algorithm>
 
@@ -45,6 +45,15 @@ wal::LogEnd guess_old_end(const Folder& folder, const wal::Survey& log) {
   std::uint64_t last = *spare;
   while (last + 1 < *spare + kSpares && std::ranges::binary_search(numbers, last + 1)) ++last;
   return {.segment = last - std::min(last, kSpares)};
+}
+
+void expect_old_spare(const Folder& folder, const wal::Survey& log, const log::Promise& promise) {
+  const bool is_from_init = promise.epoch == Epoch{} && !promise.is_member &&
+                            wal::segment_numbers(folder.path()).empty() && !folder.holds(folder.checkpoint());
+  const wal::Entry spare = wal::segment_path(folder.directory(), log.next_number);
+  if (!is_from_init && !folder.holds(spare))
+    throw wal::Damage(spare,
+                      "it is missing, and in a folder of 0.5.1 or earlier it may have held the log's end");
 }
 
 }  // namespace tidecast::disk

@@ -13,5 +13,7 @@ std::optional<PromiseFile> find_old_draft(const Folder& folder);
 
 // The spares follow the newest segment that was written to.
 wal::LogEnd guess_old_end(const Folder& folder, const wal::Survey& log);
+// Throws wal::Damage unless the first of them is there. Nothing else shows that no newer segment was lost.
+void expect_old_spare(const Folder& folder, const wal::Survey& log, const log::Promise& promise);
 
 }  // namespace tidecast::disk
