@@ -19,4 +19,5 @@ foreach(layer
   add_subdirectory(${layer})
 endforeach()
 
+add_subdirectory(clients/python)
 add_subdirectory(packaging)

@@ -5,7 +5,6 @@ It needs root, 32 cores, 64 GB, and the build's target tidecast_c. See docs/test
 """
 import argparse
 import base64
-import ctypes
 import json
 import os
 import random
@@ -27,7 +26,7 @@ import redis
 
 from tidecast_cli import ROOT, Result, measure, tidecast
 
-sys.path.insert(0, str(ROOT / "clients/python"))
+sys.path.insert(0, str(ROOT / "build/clients/python"))
 from tidecast import Client, Write  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -50,8 +49,7 @@ def build(folder: Path) -> dict[str, list[object]]:
         ["javac", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", folder, sources / "Consume.java"]]
     with ThreadPoolExecutor() as pool:
         list(pool.map(subprocess.check_call, commands))
-    ctypes.CDLL(f"{ROOT}/build/libtidecast_c.so.0")
-    os.environ.update(LD_LIBRARY_PATH=f"{ROOT}/build", PYTHONPATH=f"{ROOT}/clients/python")
+    os.environ.update(LD_LIBRARY_PATH=f"{ROOT}/build", PYTHONPATH=f"{ROOT}/build/clients/python")
     return {"C++": [folder / "consume"], "C": [folder / "c"],
             "Java": ["java", "-cp", f"{JNA}:{folder}", "Consume"],
             "Python": [sys.executable, "-B", sources / "consume.py"]}

@@ -35,7 +35,7 @@ def build(folder: Path) -> dict[str, list[object]]:
         ["javac", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", folder, sources / "Finder.java"]]
     with ThreadPoolExecutor() as pool:
         list(pool.map(subprocess.check_call, commands))
-    os.environ.update(LD_LIBRARY_PATH=f"{ROOT}/build", PYTHONPATH=f"{ROOT}/clients/python")
+    os.environ.update(LD_LIBRARY_PATH=f"{ROOT}/build", PYTHONPATH=f"{ROOT}/build/clients/python")
     return {"C++": [folder / "finder", "C++"], "C": [folder / "finder", "C"],
             "Java": ["java", "-cp", f"{JNA}:{folder}", "Finder"],
             "Python": [sys.executable, "-B", sources / "finder.py"]}

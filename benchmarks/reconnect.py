@@ -23,7 +23,7 @@ from urllib.request import urlopen
 
 from tidecast_cli import ROOT, tidecast
 
-sys.path.insert(0, str(ROOT / "clients/python"))
+sys.path.insert(0, str(ROOT / "build/clients/python"))
 from tidecast import Client, Error, Write, int64_at  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))

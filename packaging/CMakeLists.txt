@@ -7,6 +7,7 @@ install(FILES node.toml xdp.conf alerts.yml ${PROJECT_SOURCE_DIR}/tools/wireshar
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python/tidecast DESTINATION lib/python3/dist-packages
   PATTERN __pycache__ EXCLUDE)
+install(TARGETS tidecast_python LIBRARY DESTINATION lib/python3/dist-packages/tidecast)
 
 file(GLOB java_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/clients/java/tidecast/*.java)
 add_custom_command(OUTPUT tidecast.jar DEPENDS ${java_sources} jar-manifest.txt
@@ -14,7 +15,7 @@ add_custom_command(OUTPUT tidecast.jar DEPENDS ${java_sources} jar-manifest.txt
   COMMAND javac -encoding UTF-8 --release 17 -cp /usr/share/java/jna.jar -d classes ${java_sources}
   COMMAND jar --create --file tidecast.jar --manifest ${CMAKE_CURRENT_SOURCE_DIR}/jar-manifest.txt -C classes .)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tidecast.jar DESTINATION share/java)
-add_custom_target(libraries DEPENDS tidecast_c tidecast.jar)
+add_custom_target(libraries DEPENDS tidecast_c tidecast_python tidecast.jar)
 
 # The manual and what it links to keep the checkout's layout, so that the links work.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS manual.txt)

@@ -45,19 +45,21 @@ static void watch(const char* table, const char* last) {
 
 int main(int count, char** words) {
   if (count == 4) return watch(words[2], words[3]), 0;
-  tidecast_client* client = tidecast_client_open(words[2], NULL, NULL, NULL, NULL, 0, 0);
+  const tidecast_client_options servers = {sizeof servers, .servers = words[2]};
+  tidecast_client* client = tidecast_client_open(&servers);
+  const int follows = strcmp(words[1], "follow") == 0;
+  const tidecast_feed_options from = {sizeof from, .cursor = words[4], .file = follows ? words[5] : NULL};
   const uint64_t last = strtoull(words[3], NULL, 10);
   for (; is_timed < 2; ++is_timed) {
     const int64_t began = now_ns();
-    tidecast_feed* feed = strcmp(words[1], "follow") == 0
-                              ? tidecast_client_follow(client, NULL, 0, words[5], words[4], 0)
-                              : tidecast_client_changes(client, NULL, 0, words[4]);
+    tidecast_feed* feed =
+        follows ? tidecast_client_follow(client, &from) : tidecast_client_changes(client, &from);
     check(feed != NULL);
     const int64_t opened = now_ns();
     uint64_t writes = sum = 0;
-    for (const tidecast_event* write = NULL; !write || write->sequence < last; ++writes) {
+    for (const tidecast_event* write = NULL; !write || write->sequence.value < last; ++writes) {
       check(tidecast_feed_next(feed, TIDECAST_FOREVER, &write) == 1);
-      sum += write->sequence;
+      sum += write->sequence.value;
       for (size_t at = 0; at < write->count; ++at) {
         if (write->changes) add(write->changes[at].key), add(write->changes[at].bytes);
         if (write->updates)

@@ -26,7 +26,7 @@ struct CppPage {
 struct CPage {
   bool is_served() const { return page->refusal == TIDECAST_SERVED; }
   std::string_view reason() const { return {page->reason.data, page->reason.size}; }
-  bool has_more() const { return page->cursor != 0; }
+  bool has_more() const { return page->next.size != 0; }
   std::size_t size() const { return page->count / 2; }
   std::string_view key(std::size_t at) const {
     return {page->values[2 * at].data, page->values[2 * at].size};
@@ -98,7 +98,7 @@ auto through_cpp(auto& source) {
 auto through_c(auto call, auto* source) {
   return [=](const char* pattern, std::string_view part, std::string_view from) {
     const tidecast_bytes bytes{part.data(), part.size()};
-    const tidecast_reading* const page = call(source, 0, pattern, &bytes, 1, from.data(), from.size());
+    const tidecast_reading* const page = call(source, nullptr, pattern, &bytes, 1, from.data(), from.size());
     if (!page) throw std::runtime_error(tidecast_error());
     return CPage{page};
   };
@@ -111,9 +111,8 @@ int main(int /*argc*/, char** argv) {
   const std::chrono::duration<double> seconds(std::stod(argv[5]));
   if (argv[1] == std::string_view("C")) {
     measure(accounts, seconds, through_c(tidecast_reader_find, tidecast_reader_open(argv[3])));
-    measure(accounts, seconds,
-            through_c(tidecast_client_find,
-                      tidecast_client_open(argv[2], nullptr, nullptr, nullptr, nullptr, 0, 0)));
+    const tidecast_client_options options{.size = sizeof options, .servers = argv[2]};
+    measure(accounts, seconds, through_c(tidecast_client_find, tidecast_client_open(&options)));
   } else {
     auto reader = tidecast::Reader::open(argv[3]);
     tidecast::Client client({.servers = {argv[2]}});

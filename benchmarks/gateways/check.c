@@ -48,8 +48,8 @@ static long time_reads(tidecast_client* client, tidecast_reader* reader, const A
   for (const Account* three = plan; three < plan + calls; three++) {
     tidecast_range ranges[3];
     for (int i = 0; i < 3; i++) ranges[i] = (tidecast_range){{three[i].key, three[i].size}, 0, 8};
-    const tidecast_reading* got =
-        reader ? tidecast_reader_read(reader, 0, ranges, 3) : tidecast_client_read(client, 0, ranges, 3);
+    const tidecast_reading* got = reader ? tidecast_reader_read(reader, NULL, ranges, 3)
+                                         : tidecast_client_read(client, NULL, ranges, 3);
     expect(got != NULL);
     refused += got->refusal != TIDECAST_SERVED;
     for (int i = 0; i < 3 && got->refusal == TIDECAST_SERVED; i++) {
@@ -69,7 +69,8 @@ int main(int argc, char** argv) {
     expect(scanf("%ld", &each->number) == 1);
     each->size = snprintf(each->key, sizeof each->key, "account:%ld", each->number);
   }
-  tidecast_client* client = tidecast_client_open(argv[1], "c", NULL, NULL, NULL, 0, 0);
+  const tidecast_client_options options = {sizeof options, .servers = argv[1], .name = "c"};
+  tidecast_client* client = tidecast_client_open(&options);
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   expect(client && reader);
   const long write = time_writes(client, plan, calls);

@@ -40,12 +40,13 @@ namespace {
 
 static_assert(TIDECAST_CHANGE_REMOVE == static_cast<int>(Change::Kind::remove));
 
-MirrorOptions to_options(std::span<const tidecast_bytes> prefixes, const char* file, const char* cursor,
-                         std::int64_t staleness_ms) {
-  MirrorOptions options{.file = file ? file : "", .cursor = cursor ? cursor : ""};
-  for (const auto& [data, size] : prefixes) options.prefixes.emplace_back(text_of(data, size));
-  if (staleness_ms != 0) options.staleness = std::chrono::milliseconds(staleness_ms);
-  return options;
+MirrorOptions to_options(const tidecast_feed_options* options) {
+  const tidecast_feed_options from = options ? whole(*options) : tidecast_feed_options{};
+  MirrorOptions to{.file = from.file ? from.file : "", .cursor = from.cursor ? from.cursor : ""};
+  for (const auto& [data, size] : given(from.prefixes, from.count))
+    to.prefixes.emplace_back(text_of(data, size));
+  if (from.staleness_ms != 0) to.staleness = std::chrono::milliseconds(from.staleness_ms);
+  return to;
 }
 
 tidecast_change to_item(const Change& change) {
@@ -97,31 +98,27 @@ std::int64_t copy_event(std::uint64_t cursor, const std::optional<Event<Item>>& 
 
 }  // namespace
 
-tidecast_feed* tidecast_client_changes(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
-                                       const char* cursor) {
+tidecast_feed* tidecast_client_changes(tidecast_client* client, const tidecast_feed_options* options) {
   return or_null([&] {
-    const MirrorOptions options = to_options(given(prefixes, count), nullptr, cursor, 0);
+    const MirrorOptions all = to_options(options);
+    if (!all.file.empty()) throw std::invalid_argument("only a mirror, or a feed from follow(), has a file");
     return new tidecast_feed{
-        tidecast_feed::Changes{given(client).source.changes({options.prefixes, options.cursor})}};
+        tidecast_feed::Changes{given(client).source.changes({all.prefixes, all.cursor})}};
   });
 }
 
-tidecast_feed* tidecast_client_follow(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
-                                      const char* file, const char* cursor, int64_t staleness_ms) {
+tidecast_feed* tidecast_client_follow(tidecast_client* client, const tidecast_feed_options* options) {
   return or_null([&] {
-    ValueFeed feed =
-        given(client).source.follow(to_options(given(prefixes, count), file, cursor, staleness_ms));
+    ValueFeed feed = given(client).source.follow(to_options(options));
     tidecast_mirror mirror{std::move(feed.mirror()), client::PerThread<Results>(false)};
     return new tidecast_feed{tidecast_feed::Values{std::move(feed)}, std::move(mirror)};
   });
 }
 
-tidecast_mirror* tidecast_client_mirror(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
-                                        const char* file, int64_t staleness_ms) {
+tidecast_mirror* tidecast_client_mirror(tidecast_client* client, const tidecast_feed_options* options) {
   return or_null([&] {
-    return new tidecast_mirror{
-        given(client).source.mirror(to_options(given(prefixes, count), file, nullptr, staleness_ms)),
-        client::PerThread<Results>(false)};
+    return new tidecast_mirror{given(client).source.mirror(to_options(options)),
+                               client::PerThread<Results>(false)};
   });
 }
 
@@ -134,8 +131,7 @@ int tidecast_feed_next(tidecast_feed* feed, int64_t timeout_us, const tidecast_e
     if (!write) return 0;
     kind.items.clear();
     for (const auto& item : write->changes) kind.items.push_back(to_item(item));
-    given(feed).event = {write->sequence, write->unix_us, kind.items.size()};
-    given(feed).event.book = write->sequence.book;
+    given(feed).event = {to_c(write->sequence), write->unix_us, kind.items.size()};
     point_to(given(feed).event, kind.items.data());
     *event = &given(feed).event;
     return 1;
@@ -162,8 +158,9 @@ const char* tidecast_feed_cursor(tidecast_feed* feed) {
   });
 }
 
-const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, uint64_t page) {
-  return or_null([&] { return given(feed).results.keep(given(feed).with_values().contents(page)); });
+const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, const tidecast_cursor* cursor) {
+  return or_null(
+      [&] { return given(feed).results.keep(given(feed).with_values().contents(from_c(cursor).place)); });
 }
 
 tidecast_mirror* tidecast_feed_mirror(tidecast_feed* feed) {
@@ -180,32 +177,23 @@ tidecast_mirror* tidecast_mirror_session(tidecast_mirror* mirror) {
 
 void tidecast_mirror_close(tidecast_mirror* mirror) { delete mirror; }
 
-const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, uint64_t after,
+const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count) {
-  return tidecast_mirror_read2(mirror, after, 0, ranges, count);
-}
-
-const tidecast_reading* tidecast_mirror_read2(tidecast_mirror* mirror, uint64_t after, uint64_t book,
-                                              const tidecast_range* ranges, size_t count) {
   return or_null([&] {
-    return given(mirror).results.mine().read(given(mirror).source, {after, book}, given(ranges, count));
+    return given(mirror).results.mine().read(given(mirror).source, from_c(after), given(ranges, count));
   });
 }
 
-const tidecast_reading* tidecast_mirror_list2(tidecast_mirror* mirror, const char* prefix, size_t size,
-                                              uint64_t cursor, uint64_t seal) {
+const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
+                                             const tidecast_cursor* cursor) {
   return or_null([&] {
     return given(mirror).results.mine().keep(
-        given(mirror).source.list(text_of(prefix, size), {cursor, seal}));
+        given(mirror).source.list(text_of(prefix, size), from_c(cursor)));
   });
 }
 
 int tidecast_mirror_save(tidecast_mirror* mirror) {
   return or_minus_one([&] { given(mirror).source.save(); });
-}
-
-int tidecast_mirror_save_taken(tidecast_mirror* mirror, uint64_t taken) {
-  return or_minus_one([&] { given(mirror).source.save_taken(taken); });
 }
 
 const char* tidecast_mirror_trouble(tidecast_mirror* mirror) {

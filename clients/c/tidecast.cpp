@@ -44,7 +44,7 @@ const char* tidecast_error_broken() { return why_broken.data(); }
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room) {
   if (or_minus_one([&] { given(reading), given(to, room); }) < 0) return 0;
   const std::span values(reading->values, reading->count);
-  std::size_t size = (7 + values.size()) * sizeof(std::uint64_t) + reading->reason.size;
+  std::size_t size = (8 + values.size()) * sizeof(std::uint64_t) + reading->reason.size + reading->next.size;
   for (const tidecast_bytes& value : values) size += value.size;
   if (size > room) return size;
   const auto put_number = [&](std::uint64_t number) {
@@ -54,12 +54,12 @@ size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t r
     put_number(bytes.data ? bytes.size : UINT64_MAX);
     to = std::copy_n(bytes.data, bytes.size, to);
   };
-  for (const std::uint64_t field : {reading->refusal, reading->sequence, reading->cursor, reading->count})
+  for (const std::uint64_t field : {reading->refusal, reading->sequence.value, reading->sequence.book,
+                                    reading->cursor.place, reading->cursor.seal, reading->count})
     put_number(field);
   put_bytes(reading->reason);
   std::ranges::for_each(values, put_bytes);
-  put_number(reading->book);
-  put_number(reading->seal);
+  put_bytes(reading->next);
   return size;
 }
 
@@ -77,35 +77,24 @@ void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds)
   or_minus_one([&] { given(reader).source.set_patience(std::chrono::microseconds(microseconds)); });
 }
 
-const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
+const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count) {
-  return tidecast_reader_read2(reader, after, 0, ranges, count);
-}
-
-const tidecast_reading* tidecast_reader_read2(tidecast_reader* reader, uint64_t after, uint64_t book,
-                                              const tidecast_range* ranges, size_t count) {
   return or_null(
-      [&] { return given(reader).results.read(given(reader).source, {after, book}, given(ranges, count)); });
+      [&] { return given(reader).results.read(given(reader).source, from_c(after), given(ranges, count)); });
 }
 
-const tidecast_reading* tidecast_reader_list2(tidecast_reader* reader, const char* prefix, size_t size,
-                                              uint64_t cursor, uint64_t seal) {
+const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
+                                             const tidecast_cursor* cursor) {
   return or_null([&] {
-    return given(reader).results.keep(given(reader).source.list(text_of(prefix, size), {cursor, seal}));
+    return given(reader).results.keep(given(reader).source.list(text_of(prefix, size), from_c(cursor)));
   });
 }
 
-const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, uint64_t after, const char* pattern,
-                                             const tidecast_bytes* parts, size_t count, const char* from,
-                                             size_t from_size) {
-  return tidecast_reader_find2(reader, after, 0, pattern, parts, count, from, from_size);
-}
-
-const tidecast_reading* tidecast_reader_find2(tidecast_reader* reader, uint64_t after, uint64_t book,
-                                              const char* pattern, const tidecast_bytes* parts, size_t count,
-                                              const char* from, size_t from_size) {
+const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, const tidecast_number* after,
+                                             const char* pattern, const tidecast_bytes* parts, size_t count,
+                                             const char* from, size_t from_size) {
   return or_null([&] {
-    return given(reader).results.find(given(reader).source, {after, book}, pattern, given(parts, count),
+    return given(reader).results.find(given(reader).source, from_c(after), pattern, given(parts, count),
                                       text_of(from, from_size));
   });
 }
@@ -150,7 +139,6 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
       case TIDECAST_AT_MOST: return given(write).at_most(name, offset, number);
       case TIDECAST_AT_LEAST: return given(write).at_least(name, offset, number);
       case TIDECAST_EQUALS: return given(write).equals(name, offset, value());
-      case TIDECAST_UNCHANGED: return given(write).unchanged(name, number);
       case TIDECAST_ABSENT: return given(write).absent(name);
       case TIDECAST_AT_MOST_KEY: return given(write).at_most_key(name, offset, value(), to_offset(number));
       case TIDECAST_AT_LEAST_KEY: return given(write).at_least_key(name, offset, value(), to_offset(number));
@@ -162,46 +150,31 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
   });
 }
 
-int tidecast_write_unchanged2(tidecast_write* write, const char* key, size_t key_size, uint64_t sequence,
-                              uint64_t book) {
-  return or_minus_one([&] { given(write).unchanged(text_of(key, key_size), {sequence, book}); });
+int tidecast_write_unchanged(tidecast_write* write, const char* key, size_t key_size,
+                             const tidecast_number* sequence) {
+  return or_minus_one([&] { given(write).unchanged(text_of(key, key_size), from_c(&given(sequence))); });
 }
 
-tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
-                                      const char* password, const char* tls_ca, int64_t timeout_ms,
-                                      int64_t silence_ms) {
-  return tidecast_client_open2(servers, name, user, password, tls_ca, timeout_ms, silence_ms, 0);
-}
-
-tidecast_client* tidecast_client_open2(const char* servers, const char* name, const char* user,
-                                       const char* password, const char* tls_ca, int64_t timeout_ms,
-                                       int64_t silence_ms, int64_t read_timeout_ms) {
+tidecast_client* tidecast_client_open(const tidecast_client_options* options) {
   return or_null([&] {
-    ClientOptions options;
-    std::istringstream list(servers ? servers : "");
-    for (std::string server; std::getline(list >> std::ws, server, ',');) options.servers.push_back(server);
-    if (name) options.name = name;
-    if (user) options.user = user;
-    if (password) options.password = password;
-    if (tls_ca) options.tls_ca = tls_ca;
-    if (timeout_ms > 0) options.timeout = std::chrono::milliseconds(timeout_ms);
-    if (silence_ms > 0) options.silence = std::chrono::milliseconds(silence_ms);
-    if (read_timeout_ms > 0) options.read_timeout = std::chrono::milliseconds(read_timeout_ms);
-    return new tidecast_client{Client(options), client::PerThread<Results>(false)};
+    const tidecast_client_options from = whole(given(options));
+    ClientOptions to;
+    std::istringstream list(from.servers ? from.servers : "");
+    for (std::string server; std::getline(list >> std::ws, server, ',');) to.servers.push_back(server);
+    if (from.name) to.name = from.name;
+    if (from.user) to.user = from.user;
+    if (from.password) to.password = from.password;
+    if (from.tls_ca) to.tls_ca = from.tls_ca;
+    if (from.timeout_ms > 0) to.timeout = std::chrono::milliseconds(from.timeout_ms);
+    if (from.silence_ms > 0) to.silence = std::chrono::milliseconds(from.silence_ms);
+    if (from.read_timeout_ms > 0) to.read_timeout = std::chrono::milliseconds(from.read_timeout_ms);
+    return new tidecast_client{Client(to), client::PerThread<Results>(false)};
   });
 }
 
 tidecast_client* tidecast_client_session(tidecast_client* client) {
   return or_null(
       [&] { return new tidecast_client{given(client).source.session(), client::PerThread<Results>(true)}; });
-}
-
-int64_t tidecast_client_share_nodes(tidecast_client* client, const char* theirs, char* to, size_t room) {
-  return or_else<int64_t>(-1, [&] {
-    const std::string ours = given(client).source.share_nodes(theirs ? theirs : "");
-    if (ours.size() <= room) ours.copy(&given(to), room);
-    return static_cast<int64_t>(ours.size());
-  });
 }
 
 void tidecast_client_close(tidecast_client* client) { delete client; }
@@ -238,14 +211,10 @@ const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client) {
   return keep(client, [&] { return given(client).source.last_outcome(); });
 }
 
-int tidecast_client_wait_remote(tidecast_client* client, uint64_t sequence, int64_t timeout_ms) {
-  return tidecast_client_wait_remote2(client, sequence, 0, timeout_ms);
-}
-
-int tidecast_client_wait_remote2(tidecast_client* client, uint64_t sequence, uint64_t book,
-                                 int64_t timeout_ms) {
+int tidecast_client_wait_remote(tidecast_client* client, const tidecast_number* sequence,
+                                int64_t timeout_ms) {
   return or_else(-1, [&]() -> int {
-    return given(client).source.wait_remote({sequence, book}, std::chrono::milliseconds(timeout_ms));
+    return given(client).source.wait_remote(from_c(&given(sequence)), std::chrono::milliseconds(timeout_ms));
   });
 }
 
@@ -253,42 +222,27 @@ int tidecast_client_forget(tidecast_client* client) {
   return or_minus_one([&] { given(client).source.forget(); });
 }
 
-const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
+const tidecast_reading* tidecast_client_read(tidecast_client* client, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count) {
-  return tidecast_client_read2(client, after, 0, ranges, count);
-}
-
-const tidecast_reading* tidecast_client_read2(tidecast_client* client, uint64_t after, uint64_t book,
-                                              const tidecast_range* ranges, size_t count) {
   return or_null([&] {
-    return given(client).results.mine().read(given(client).source, {after, book}, given(ranges, count));
+    return given(client).results.mine().read(given(client).source, from_c(after), given(ranges, count));
   });
 }
 
-const tidecast_reading* tidecast_client_list2(tidecast_client* client, const char* prefix, size_t size,
-                                              uint64_t cursor, uint64_t seal) {
-  return keep(client, [&] { return given(client).source.list(text_of(prefix, size), {cursor, seal}); });
+const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
+                                             const tidecast_cursor* cursor) {
+  return keep(client, [&] { return given(client).source.list(text_of(prefix, size), from_c(cursor)); });
 }
 
-const tidecast_reading* tidecast_client_find(tidecast_client* client, uint64_t after, const char* pattern,
-                                             const tidecast_bytes* parts, size_t count, const char* from,
-                                             size_t from_size) {
-  return tidecast_client_find2(client, after, 0, pattern, parts, count, from, from_size);
-}
-
-const tidecast_reading* tidecast_client_find2(tidecast_client* client, uint64_t after, uint64_t book,
-                                              const char* pattern, const tidecast_bytes* parts, size_t count,
-                                              const char* from, size_t from_size) {
+const tidecast_reading* tidecast_client_find(tidecast_client* client, const tidecast_number* after,
+                                             const char* pattern, const tidecast_bytes* parts, size_t count,
+                                             const char* from, size_t from_size) {
   return or_null([&] {
-    return given(client).results.mine().find(given(client).source, {after, book}, pattern,
+    return given(client).results.mine().find(given(client).source, from_c(after), pattern,
                                              given(parts, count), text_of(from, from_size));
   });
 }
 
-uint64_t tidecast_client_sequence(const tidecast_client* client) {
-  return or_else<uint64_t>(0, [&] { return given(client).source.sequence(); });
-}
-
-uint64_t tidecast_client_book(const tidecast_client* client) {
-  return or_else<uint64_t>(0, [&] { return given(client).source.sequence().book; });
+int tidecast_client_sequence(const tidecast_client* client, tidecast_number* sequence) {
+  return or_minus_one([&] { given(sequence) = to_c(given(client).source.sequence()); });
 }

@@ -53,6 +53,29 @@ inline std::string_view text_of(const char* data, std::size_t size) {
   return {size == 0 ? "" : &given(data), size};
 }
 
+// Options as this library knows them, from a program that may know fewer or more.
+template <class Options>
+Options whole(const Options& options) {
+  constexpr std::size_t kMostBytes = 4096;
+  if (options.size <= sizeof options.size || options.size > kMostBytes ||
+      options.size % alignof(Options) != 0)
+    throw std::invalid_argument("options must begin with their size");
+  const std::string_view bytes(reinterpret_cast<const char*>(&options), options.size);
+  if (bytes.find_first_not_of('\0', sizeof options) != std::string_view::npos)
+    throw std::invalid_argument("an option is set that this release of the library lacks");
+  Options known{};
+  bytes.copy(reinterpret_cast<char*>(&known), sizeof known);
+  return known;
+}
+
+inline SequenceNumber from_c(const tidecast_number* number) {
+  return number ? SequenceNumber(number->value, number->book) : SequenceNumber();
+}
+inline ListCursor from_c(const tidecast_cursor* cursor) {
+  return cursor ? ListCursor(cursor->place, cursor->seal) : ListCursor();
+}
+inline tidecast_number to_c(SequenceNumber number) { return {number.value, number.book}; }
+
 // An empty view may have no address, which here would mean a missing key.
 inline tidecast_bytes to_c(std::string_view text) { return {text.empty() ? "" : text.data(), text.size()}; }
 inline tidecast_bytes to_c(const std::optional<std::string_view>& value) {
@@ -80,7 +103,7 @@ struct Results {
       pairs[2 * at + 1] = page.values[at];
     }
     page.values = pairs;
-    return keep(page, page && !page.cursor.empty(), page.cursor);
+    return keep(page, 0, page.cursor);
   }
 
   const tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
@@ -92,13 +115,11 @@ struct Results {
     auto* const values = reinterpret_cast<tidecast_bytes*>(client::ResultBlock::room_after(kept));
     std::ranges::transform(got.values, values, [](const auto& value) { return to_c(value); });
     kept[0] = {static_cast<std::uint64_t>(got.refusal),
-               got.sequence,
-               cursor.place,
+               to_c(got.sequence),
                to_c(got.reason),
                values,
                count,
-               got.sequence.book,
-               cursor.seal,
+               {cursor.place, cursor.seal},
                to_c(next)};
     return kept.data();
   }
@@ -112,9 +133,8 @@ struct Results {
     kept[0] = {static_cast<std::uint32_t>(got->status),
                got->clause,
                got->request,
-               got->sequence,
-               {reason, got->reason.size()},
-               got->sequence.book};
+               to_c(got->sequence),
+               {reason, got->reason.size()}};
     return kept.data();
   }
 

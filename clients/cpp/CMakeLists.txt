@@ -51,11 +51,11 @@ target_include_directories(tidecast_library PUBLIC $<BUILD_INTERFACE:${root}/inc
 target_link_libraries(tidecast_library
   PRIVATE OpenSSL::SSL Threads::Threads $<BUILD_INTERFACE:fmt::fmt-header-only>)
 
-# The same for C, and for the Java and Python bindings. It exports only the calls of tidecast.h.
+# The same for C, and for the Java binding. It exports only the calls of tidecast.h.
 add_library(tidecast_c SHARED ${root}/clients/c/feed.cpp ${root}/clients/c/tidecast.cpp)
 add_library(tidecast::c ALIAS tidecast_c)
 set_target_properties(tidecast_c PROPERTIES
-  EXPORT_NAME c SOVERSION 0 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+  EXPORT_NAME c SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 target_include_directories(tidecast_c PUBLIC $<BUILD_INTERFACE:${root}/include>
   PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(tidecast_c PRIVATE tidecast_library)

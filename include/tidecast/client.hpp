@@ -11,6 +11,10 @@
 
 namespace tidecast {
 
+namespace client {
+class Roster;
+}
+
 struct ClientOptions {
   // Any nodes, as "host:port". Reads prefer them in this order. With two sites, name some at each.
   std::vector<std::string> servers;
@@ -54,11 +58,13 @@ class Discarded : public std::runtime_error {
 // Threads may share it. Their writes go through one pipeline, but "pending" means those of the calling
 // thread, which alone gets their outcomes. Destroy it only once no call is running.
 //
-// It belongs to the process that first uses it. In a child of that process, every call but pending() and
-// sequence() throws std::logic_error, and destroying it does nothing to the parent.
+// It belongs to the process that first uses it. In a child of that process, every call but pending(),
+// sequence() and disconnect() throws std::logic_error, and destroying it does nothing to the parent.
 class Client : public ReadForms<Client> {
  public:
   explicit Client(const ClientOptions& options);
+  // For Tidecast's own tools: it stays with the cluster that they have found.
+  Client(const ClientOptions& options, const client::Roster& known);
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
   ~Client();
@@ -92,6 +98,11 @@ class Client : public ReadForms<Client> {
   [[nodiscard]] std::optional<Outcome> poll();
   // Writes that were submitted, and whose outcome has not been taken.
   std::size_t pending() const;
+  // Whether next() would return at once.
+  bool has_outcome() const;
+  // Whether submit() would return at once, and the wait until it would. Other threads may use the room up.
+  bool has_room() const;
+  void make_room();
 
   // The number of the last write submitted under this name, by this Client or an earlier one. The next
   // write gets one more.
@@ -151,10 +162,8 @@ class Client : public ReadForms<Client> {
   // to Reader::read_after().
   SequenceNumber sequence() const;
 
-  // For a binding that makes some calls by itself, as Python's does, so that both halves stay with one
-  // cluster. It takes what the other half knows, and returns what this one then knows. Each is the lines
-  // `cluster_id`, `book_id` and `site_moves` of INFO, and `voters`, which has addresses between spaces.
-  std::string share_nodes(std::string_view theirs);
+  // Closes the connections that no call is using. Pending writes stay pending, and later calls connect again.
+  void disconnect();
 
  private:
   struct State;

@@ -9,8 +9,9 @@
  * A call fails if it gets NULL for something that it needs. One that returns nothing then does nothing, and
  * one whose result is unsigned returns 0.
  *
- * Each sequence number comes with its `book`. Pass both to the calls whose names end with 2. The others take
- * a bare number, which a restored cluster refuses unless it inherited it. */
+ * Options begin with their size, as in {sizeof options, .servers = "a:7400"}, and each that is 0 or NULL has
+ * its default. A later library takes a smaller struct, and an earlier one takes a larger if the rest is 0.
+ * Results may grow at their ends. */
 #ifndef TIDECAST_H
 #define TIDECAST_H
 
@@ -37,6 +38,18 @@ typedef struct {
   size_t size;
 } tidecast_bytes;
 
+/* A sequence number. A restored cluster refuses one whose `book` is 0, unless it inherited that. */
+typedef struct {
+  uint64_t value;
+  uint64_t book;
+} tidecast_number;
+
+/* Where a listing goes on. Its `place` is 0 after the last page. Pass NULL for the first. */
+typedef struct {
+  uint64_t place;
+  uint64_t seal;
+} tidecast_cursor;
+
 #define TIDECAST_WHOLE UINT32_MAX
 
 typedef struct {
@@ -56,20 +69,17 @@ enum {
 
 typedef struct {
   uint64_t refusal; /* Unless it is TIDECAST_SERVED, there are no values, and `reason` is one word. */
-  uint64_t sequence;
-  uint64_t cursor; /* Of a listing: for the next call. Zero after the last page. */
+  tidecast_number sequence;
   tidecast_bytes reason;
   const tidecast_bytes* values; /* One for each range, or the keys of a listing. */
   size_t count;
-  uint64_t book;
-  uint64_t seal;       /* Of a listing: the rest of its cursor. */
-  tidecast_bytes next; /* Of a find: `from` for the next page. */
+  tidecast_cursor cursor; /* Of a listing. */
+  tidecast_bytes next;    /* Of a find: `from` for the next page. Empty after the last. */
 } tidecast_reading;
 
 /* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that
  * is more than `room`, nothing is copied. The copy holds the refusal, sequence, cursor and count, and then
- * the reason and each value as a size (-1 for none) and its bytes, and then the book and the seal. Numbers
- * are unaligned int64_t. */
+ * `reason`, each value and `next` as a size (-1 for none) and its bytes. Numbers are unaligned int64_t. */
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room);
 
 /* Fails if the value is too short, or if those eight bytes are all text. */
@@ -80,22 +90,15 @@ typedef struct tidecast_reader tidecast_reader;
 tidecast_reader* tidecast_reader_open(const char* table);
 void tidecast_reader_close(tidecast_reader* reader);
 void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds);
-/* `after` is the least number that the state must reflect, or 0. */
-const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
+/* `after` is the least number that the state must reflect, or NULL. */
+const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_reader_read2(tidecast_reader* reader, uint64_t after, uint64_t book,
-                                              const tidecast_range* ranges, size_t count);
-/* Start with 0 for `cursor` and `seal`, and go on with those of each page. */
-const tidecast_reading* tidecast_reader_list2(tidecast_reader* reader, const char* prefix, size_t size,
-                                              uint64_t cursor, uint64_t seal);
-/* The reading's values are a key, its value, the next key, and so on. If its `cursor` is not 0, more follow:
- * pass its `next` as `from`. For the first page, `from` is empty. */
-const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, uint64_t after, const char* pattern,
-                                             const tidecast_bytes* parts, size_t count, const char* from,
-                                             size_t from_size);
-const tidecast_reading* tidecast_reader_find2(tidecast_reader* reader, uint64_t after, uint64_t book,
-                                              const char* pattern, const tidecast_bytes* parts, size_t count,
-                                              const char* from, size_t from_size);
+const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
+                                             const tidecast_cursor* cursor);
+/* The reading's values are a key, its value, the next key, and so on. For the first page, `from` is empty. */
+const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, const tidecast_number* after,
+                                             const char* pattern, const tidecast_bytes* parts, size_t count,
+                                             const char* from, size_t from_size);
 
 #define TIDECAST_FOREVER INT64_MAX
 
@@ -110,12 +113,11 @@ enum {
   TIDECAST_PUT,     /* bytes */
   TIDECAST_DEFAULT, /* bytes */
   TIDECAST_REMOVE,
-  TIDECAST_PATCH,     /* offset, bytes */
-  TIDECAST_ADD,       /* offset, number */
-  TIDECAST_AT_MOST,   /* offset, number */
-  TIDECAST_AT_LEAST,  /* offset, number */
-  TIDECAST_EQUALS,    /* offset, bytes */
-  TIDECAST_UNCHANGED, /* number */
+  TIDECAST_PATCH,    /* offset, bytes */
+  TIDECAST_ADD,      /* offset, number */
+  TIDECAST_AT_MOST,  /* offset, number */
+  TIDECAST_AT_LEAST, /* offset, number */
+  TIDECAST_EQUALS,   /* offset, bytes */
   TIDECAST_ABSENT,
   TIDECAST_AT_MOST_KEY,  /* offset; the bound's key in bytes, and its offset in number */
   TIDECAST_AT_LEAST_KEY, /* the same */
@@ -130,9 +132,8 @@ void tidecast_write_clear(tidecast_write* write);
 /* Adds a clause, and copies its arguments. Those that its verb does not take are ignored. */
 int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
                           int64_t number, const char* bytes, size_t size);
-/* TIDECAST_UNCHANGED, for a number with its book. */
-int tidecast_write_unchanged2(tidecast_write* write, const char* key, size_t key_size, uint64_t sequence,
-                              uint64_t book);
+int tidecast_write_unchanged(tidecast_write* write, const char* key, size_t key_size,
+                             const tidecast_number* sequence);
 
 enum {
   TIDECAST_APPLIED,
@@ -149,24 +150,27 @@ typedef struct {
   uint32_t status;
   uint32_t clause;
   uint64_t request;
-  uint64_t sequence;
+  tidecast_number sequence;
   tidecast_bytes reason;
-  uint64_t book;
 } tidecast_outcome;
 
 typedef struct tidecast_client tidecast_client;
 
-/* `servers` is like "a:7400,b:7400". Any other text may be NULL, and any time 0, for its default. */
-tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
-                                      const char* password, const char* tls_ca, int64_t timeout_ms,
-                                      int64_t silence_ms);
-tidecast_client* tidecast_client_open2(const char* servers, const char* name, const char* user,
-                                       const char* password, const char* tls_ca, int64_t timeout_ms,
-                                       int64_t silence_ms, int64_t read_timeout_ms);
+typedef struct {
+  size_t size;
+  const char* servers; /* Like "a:7400,b:7400". */
+  const char* name;
+  const char* user;
+  const char* password;
+  const char* tls_ca;
+  int64_t timeout_ms;
+  int64_t silence_ms;
+  int64_t read_timeout_ms;
+} tidecast_client_options;
+
+tidecast_client* tidecast_client_open(const tidecast_client_options* options);
 /* For a task that moves between threads. Close it as a client. */
 tidecast_client* tidecast_client_session(tidecast_client* client);
-/* For bindings: see Client::share_nodes(). Returns the text's size, or -1, and copies it if it fits. */
-int64_t tidecast_client_share_nodes(tidecast_client* client, const char* theirs, char* to, size_t room);
 /* No call on it may be running. */
 void tidecast_client_close(tidecast_client* client);
 
@@ -181,37 +185,33 @@ int64_t tidecast_client_last_request(tidecast_client* client);
 const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client);
 int tidecast_client_forget(tidecast_client* client);
 /* 1 once the second site has synced that write, or 0 at the timeout. */
-int tidecast_client_wait_remote(tidecast_client* client, uint64_t sequence, int64_t timeout_ms);
-int tidecast_client_wait_remote2(tidecast_client* client, uint64_t sequence, uint64_t book,
-                                 int64_t timeout_ms);
+int tidecast_client_wait_remote(tidecast_client* client, const tidecast_number* sequence, int64_t timeout_ms);
 
-const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
+const tidecast_reading* tidecast_client_read(tidecast_client* client, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_client_find(tidecast_client* client, uint64_t after, const char* pattern,
-                                             const tidecast_bytes* parts, size_t count, const char* from,
-                                             size_t from_size);
-const tidecast_reading* tidecast_client_read2(tidecast_client* client, uint64_t after, uint64_t book,
-                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_client_find2(tidecast_client* client, uint64_t after, uint64_t book,
-                                              const char* pattern, const tidecast_bytes* parts, size_t count,
-                                              const char* from, size_t from_size);
-const tidecast_reading* tidecast_client_list2(tidecast_client* client, const char* prefix, size_t size,
-                                              uint64_t cursor, uint64_t seal);
-uint64_t tidecast_client_sequence(const tidecast_client* client);
-/* Of every number that the client has given so far. It changes only once, from 0. */
-uint64_t tidecast_client_book(const tidecast_client* client);
+const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
+                                             const tidecast_cursor* cursor);
+const tidecast_reading* tidecast_client_find(tidecast_client* client, const tidecast_number* after,
+                                             const char* pattern, const tidecast_bytes* parts, size_t count,
+                                             const char* from, size_t from_size);
+int tidecast_client_sequence(const tidecast_client* client, tidecast_number* sequence);
 
 typedef struct tidecast_feed tidecast_feed;
 typedef struct tidecast_mirror tidecast_mirror;
 
-/* `cursor` and `file` may be NULL, and `staleness_ms` 0 for its default. The results may outlive the client.
- */
-tidecast_feed* tidecast_client_changes(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
-                                       const char* cursor);
-tidecast_feed* tidecast_client_follow(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
-                                      const char* file, const char* cursor, int64_t staleness_ms);
-tidecast_mirror* tidecast_client_mirror(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
-                                        const char* file, int64_t staleness_ms);
+typedef struct {
+  size_t size;
+  const tidecast_bytes* prefixes;
+  size_t count;
+  const char* cursor;   /* Not for a mirror. */
+  const char* file;     /* Not for tidecast_client_changes(), */
+  int64_t staleness_ms; /* and nor is this. */
+} tidecast_feed_options;
+
+/* `options` may be NULL. The results may outlive the client. */
+tidecast_feed* tidecast_client_changes(tidecast_client* client, const tidecast_feed_options* options);
+tidecast_feed* tidecast_client_follow(tidecast_client* client, const tidecast_feed_options* options);
+tidecast_mirror* tidecast_client_mirror(tidecast_client* client, const tidecast_feed_options* options);
 
 enum { TIDECAST_CHANGE_PUT, TIDECAST_CHANGE_PATCH, TIDECAST_CHANGE_REMOVE };
 
@@ -229,12 +229,11 @@ typedef struct {
 } tidecast_update;
 
 typedef struct {
-  uint64_t sequence;
+  tidecast_number sequence;
   int64_t unix_us;
   size_t count;
   const tidecast_change* changes; /* From tidecast_client_changes(). Otherwise NULL. */
   const tidecast_update* updates; /* From tidecast_client_follow(). Otherwise NULL. */
-  uint64_t book;
 } tidecast_event;
 
 void tidecast_feed_close(tidecast_feed* feed);
@@ -242,7 +241,7 @@ void tidecast_feed_close(tidecast_feed* feed);
 int tidecast_feed_next(tidecast_feed* feed, int64_t timeout_us, const tidecast_event** event);
 const char* tidecast_feed_cursor(tidecast_feed* feed);
 /* These two need a feed from tidecast_client_follow(). The mirror is the feed's, so do not close it. */
-const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, uint64_t page);
+const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, const tidecast_cursor* cursor);
 tidecast_mirror* tidecast_feed_mirror(tidecast_feed* feed);
 
 /* For bindings, in place of tidecast_feed_next(): copies the write that follows the number `taken` to one
@@ -257,15 +256,11 @@ int64_t tidecast_feed_copy(tidecast_feed* feed, uint64_t taken, int64_t timeout_
 tidecast_mirror* tidecast_mirror_session(tidecast_mirror* mirror);
 /* No call on it may be running. */
 void tidecast_mirror_close(tidecast_mirror* mirror);
-const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, uint64_t after,
+const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_mirror_read2(tidecast_mirror* mirror, uint64_t after, uint64_t book,
-                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_mirror_list2(tidecast_mirror* mirror, const char* prefix, size_t size,
-                                              uint64_t cursor, uint64_t seal);
+const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
+                                             const tidecast_cursor* cursor);
 int tidecast_mirror_save(tidecast_mirror* mirror);
-/* For bindings: leaves out the write that tidecast_feed_copy() would give again after `taken`. */
-int tidecast_mirror_save_taken(tidecast_mirror* mirror, uint64_t taken);
 const char* tidecast_mirror_trouble(tidecast_mirror* mirror);
 
 /* NOLINTEND(modernize-use-using, readability-identifier-naming) */

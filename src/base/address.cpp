@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/interruptible.hpp"
 #include "base/numbers.hpp"
 
 namespace tidecast {
@@ -206,12 +207,15 @@ Address remote_address(int socket) {
   return getpeername(socket, &found.any, &size) == 0 ? from_socket(found) : Address{};
 }
 
-short await_events(int socket, short events, Duration most) {
-  pollfd watched{socket, events, 0};
+short await_events(int socket, short events, Duration most, int bell) {
+  std::array<pollfd, 2> watched{{{socket, events, 0}, {bell, POLLIN, 0}}};
   for (const Instant start = Clock::now();;) {
-    const timespec limit = to_timespec(std::max(most - (Clock::now() - start), Duration::zero()));
-    if (ppoll(&watched, 1, &limit, nullptr) >= 0) return watched.revents;
-    if (errno != EINTR) fail_errno("cannot wait for a connection");
+    const Duration until_check = Interruptible::check();
+    const Duration left = std::max(most - (Clock::now() - start), Duration::zero());
+    const timespec limit = to_timespec(std::min(left, until_check));
+    const int ready = ppoll(watched.data(), watched.size(), &limit, nullptr);
+    if (ready > 0 || (ready == 0 && left <= until_check)) return watched[0].revents;
+    if (ready < 0 && errno != EINTR) fail_errno("cannot wait for a connection");
   }
 }
 

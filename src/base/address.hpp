@@ -57,7 +57,8 @@ Address local_address(int socket);
 // None if the socket is no longer connected.
 Address remote_address(int socket);
 // poll(2) for one socket: the events that came, or 0 after `most`. Signals neither shorten nor prolong it.
-short await_events(int socket, short events, Duration most);
+// It also ends, with none, once the descriptor `bell` is readable.
+short await_events(int socket, short events, Duration most, int bell = -1);
 // Makes blocking reads and writes on `socket` give up after `timeout`. Zero waits for ever.
 void set_timeout(int socket, Duration timeout);
 

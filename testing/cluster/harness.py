@@ -3,6 +3,7 @@ import json
 import os
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +13,8 @@ import pytest
 from resp_client import Client, ReplyError
 
 TIDECAST = Path(os.environ.get("TIDECAST", Path(__file__).parents[2] / "build" / "tidecast")).resolve()
+PYTHON_LIBRARY = TIDECAST.parent / "clients/python"
+sys.path.insert(0, str(PYTHON_LIBRARY))
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 # Loose enough for two busy cores. A test of one timer overrides it.

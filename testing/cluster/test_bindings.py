@@ -1,18 +1,15 @@
-"""The C interface, its Java and Python bindings, and the ways to install the Python package."""
+"""The C interface, and the Java and Python bindings."""
 import os
-import shutil
 import sys
 from pathlib import Path
 
 import pytest
 
-from harness import TIDECAST, open_bug, run
+from harness import PYTHON_LIBRARY, TIDECAST, open_bug, run
 
 ROOT = Path(__file__).parents[2]
 JNA = "/usr/share/java/jna.jar"
-WITH_LIBRARY = {**os.environ, "LD_LIBRARY_PATH": str(TIDECAST.parent)}
-PIP = (sys.executable, "-m", "pip")
-OFFLINE = ("--no-index", "--no-deps", "--no-build-isolation")
+WITH_LIBRARY = {**os.environ, "LD_LIBRARY_PATH": str(TIDECAST.parent), "PYTHONPATH": str(PYTHON_LIBRARY)}
 
 LOCAL_READS = """
 import sys, tidecast
@@ -79,7 +76,7 @@ def test_c_calls_may_come_during_exit(lab, tmp_path):
 
 def test_a_shared_python_reader_is_refused_while_its_table_is_gone(lab):
     result = run(sys.executable, "-B", "-c", READS_WITHOUT_A_TABLE, lab.node(6)["table"], lab.node(6)["pid"],
-                 env={**WITH_LIBRARY, "PYTHONPATH": str(ROOT / "clients/python")})
+                 env=WITH_LIBRARY)
     assert result.stdout == "{'Refused'}\n"
 
 
@@ -90,19 +87,14 @@ def test_java(lab, tmp_path):
         "[11, 13]", "5000 5000", "APPLIED FENCED"]
 
 
-def test_python_installs_from_a_wheel_and_from_git_and_reads_locally(lab, tmp_path):
-    repository = tmp_path / "repository"
-    shutil.copytree(ROOT / "clients/python", repository / "clients/python")
-    for words in (["init"], ["add", "."], ["commit", "-m", "Copy"]):
-        run("git", "-c", "user.name=test", "-c", "user.email=test@localhost", "-C", repository, *words)
-    run(*PIP, "wheel", *OFFLINE, "--wheel-dir", tmp_path, repository / "clients/python")
-    sources = {"wheel": next(tmp_path.glob("tidecast-*.whl")),
-               "git": f"git+file://{repository}#subdirectory=clients/python"}
+def test_python_reads_locally(lab):
+    check_local_reads(lab, PYTHON_LIBRARY)
+
+
+def check_local_reads(lab, library):
     last = lab.client().call("WRITE", "PUT", "a:1", "hello", "PUT", "a:2", "x", "PUT", "empty", "")
-    for name, source in sources.items():
-        run(*PIP, "install", *OFFLINE, "--target", tmp_path / name, source)
-        result = run(sys.executable, "-c", LOCAL_READS, lab.node(6)["table"], last,
-                     env={**WITH_LIBRARY, "PYTHONPATH": str(tmp_path / name)})
-        assert result.stdout.splitlines() == [
-            f"Reading(sequence={last}, values=[b'hello', None, b''])", "[b'el', b''] [b'a:1', b'a:2'] []",
-            "refused"]
+    result = run(sys.executable, "-B", "-c", LOCAL_READS, lab.node(6)["table"], last, cwd="/",
+                 env={**os.environ, "PYTHONPATH": str(library)})
+    assert result.stdout.splitlines() == [
+        f"Reading(sequence={last}, values=[b'hello', None, b''])", "[b'el', b''] [b'a:1', b'a:2'] []",
+        "refused"]

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from callers import CALLERS, KEY, PATTERN, Client, FeedBroken, Refused, Write, c_library, unless_refused
+from callers import CALLERS, KEY, PATTERN, Client, FeedBroken, Refused, Write, unless_refused
 from cluster import STEADY, Cluster
 from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
@@ -15,11 +15,6 @@ from relay import Relay
 from test_archive import Archiver, refusal
 from test_security import files  # noqa: F401
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401
-
-
-@pytest.fixture(autouse=True)
-def library():
-    c_library()
 
 
 @NEEDS_ROOT

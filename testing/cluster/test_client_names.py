@@ -4,12 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import eventually, open_bug, run
+from harness import PYTHON_LIBRARY, eventually, open_bug, run
 from resp_client import ReplyError
+from tidecast import Client, Fenced, NotApplied, Status, Write, encode_int64, int64_at
 
 CLIENTS = Path(__file__).parents[2] / "clients"
-sys.path.insert(0, str(CLIENTS / "python"))
-from tidecast import Client, Fenced, NotApplied, Status, Write, encode_int64, int64_at  # noqa: E402
 
 
 def connect(lab, name="desk"):
@@ -165,7 +164,7 @@ def test_a_client_doubts_a_write_whose_answer_it_lost_before_its_name_was_forgot
 
 def test_the_position_keeper_books_the_whole_lines_before_an_unfinished_one(lab, tmp_path):
     (tmp_path / "fills").write_text("7 ES 1\n" * 50 + "7 E")
-    result = run("env", f"PYTHONPATH={CLIENTS / 'python'}", sys.executable,
+    result = run("env", f"PYTHONPATH={PYTHON_LIBRARY}", sys.executable,
                  CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills",
                  check=False)
     assert result.returncode == 1 and "'7 E'" in result.stderr
@@ -174,7 +173,7 @@ def test_the_position_keeper_books_the_whole_lines_before_an_unfinished_one(lab,
 
 def test_the_position_keeper_reads_utf8_with_a_byte_order_mark_in_any_locale(lab, tmp_path):
     (tmp_path / "fills").write_text("7 ES 1\n\u00e5 ES 2\n", "utf-8-sig")
-    run("env", "LC_ALL=C", "PYTHONUTF8=0", f"PYTHONPATH={CLIENTS / 'python'}", sys.executable,
+    run("env", "LC_ALL=C", "PYTHONUTF8=0", f"PYTHONPATH={PYTHON_LIBRARY}", sys.executable,
         CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills")
     positions = lab.read(lab.primary(), "position:7:ES", "position:\u00e5:ES".encode())[1:]
     assert positions == [encode_int64(1), encode_int64(2)]
@@ -183,7 +182,7 @@ def test_the_position_keeper_reads_utf8_with_a_byte_order_mark_in_any_locale(lab
 def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab, tmp_path):
     def keep(lines):
         (tmp_path / "fills").write_text("7 ES 1\n" * lines)
-        run("env", f"PYTHONPATH={CLIENTS / 'python'}", sys.executable,
+        run("env", f"PYTHONPATH={PYTHON_LIBRARY}", sys.executable,
             CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills")
         return int64_at(lab.read(lab.primary(), "position:7:ES")[1])
 

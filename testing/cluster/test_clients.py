@@ -1,4 +1,4 @@
-"""Both client libraries and the examples, installed outside the checkout, and stock Node.js clients."""
+"""The C++ and Python libraries and their examples, and stock Node.js clients."""
 import os
 import random
 import shutil
@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIDECAST, eventually, run
+from harness import PYTHON_LIBRARY, TIDECAST, eventually, run
 from resp_client import int64
 from test_security import SECRETS, SECURED, files, port  # noqa: F401 (fixtures)
 
@@ -39,13 +39,9 @@ def cpp(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def python(tmp_path_factory):
-    """Installs the package. Returns the command that runs a script with it."""
-    folder = tmp_path_factory.mktemp("python")
-    run(sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target",
-        folder / "site", shutil.copytree(ROOT / "clients/python", folder / "source"))
-    assert (folder / "site/tidecast/py.typed").exists()
-    return ["env", f"PYTHONPATH={folder}/site", sys.executable]
+def python():
+    """The command that runs a script with the package."""
+    return ["env", f"PYTHONPATH={PYTHON_LIBRARY}", sys.executable, "-B"]
 
 
 @pytest.fixture(params=["cpp", "python"])

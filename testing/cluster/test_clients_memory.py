@@ -4,9 +4,8 @@ import subprocess
 import sys
 
 from harness import run
-from test_bindings import ROOT, WITH_LIBRARY
+from test_bindings import WITH_LIBRARY
 
-ENVIRONMENT = {**WITH_LIBRARY, "PYTHONPATH": str(ROOT / "clients/python")}
 START = """
 import sys, threading, tidecast
 resident = lambda: int(open('/proc/self/statm').read().split()[1]) * 4096
@@ -33,7 +32,7 @@ for line in sys.stdin:
 
 
 def test_ended_threads_leave_nothing_in_a_python_client_that_had_a_mirror(lab):
-    assert int(run(sys.executable, "-B", "-c", THREADS, lab.address(5), env=ENVIRONMENT).stdout) < 50
+    assert int(run(sys.executable, "-B", "-c", THREADS, lab.address(5), env=WITH_LIBRARY).stdout) < 50
 
 
 def test_a_mirror_keeps_to_its_memory_when_each_value_grows_a_little(start_lab):
@@ -44,7 +43,7 @@ def test_a_mirror_keeps_to_its_memory_when_each_value_grows_a_little(start_lab):
     lab = start_lab(5, memory="256MiB", settings={"timers.election": "2s"})
     keys, writer = 50_000, lab.client()
     lab.converge(max(fill(1000)))
-    with subprocess.Popen([sys.executable, "-B", "-c", MIRROR, lab.address(5)], env=ENVIRONMENT, text=True,
+    with subprocess.Popen([sys.executable, "-B", "-c", MIRROR, lab.address(5)], env=WITH_LIBRARY, text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
         for number in fill(1020):
             print(number, file=program.stdin, flush=True)

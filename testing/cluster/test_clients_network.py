@@ -1,26 +1,18 @@
-"""The Python package when the network loses or changes what is said, and when nodes are not what they were.
+"""A client when the network loses or changes what is said, and when nodes are not what they were.
 
-The tests in clients/cpp/client do the same for C++, against scripted nodes."""
+The tests in clients/cpp/client have scripted nodes, and also host names that move."""
 import signal
-import socket
-import sys
 import threading
 import time
-from contextlib import closing, nullcontext, suppress
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import redis
 
-from harness import NEEDS_ROOT, eventually, open_bug
+from harness import eventually, open_bug
 from relay import Relay, forged, untagged
-from test_sites import put_at_both, site, start_sites  # noqa: F401
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
-from tidecast.cluster import Cluster  # noqa: E402
-from tidecast.connection import ConnectionLost  # noqa: E402
-from tidecast.dialer import Dialer, Merit  # noqa: E402
+from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write
 
 
 @pytest.fixture
@@ -308,6 +300,29 @@ def test_voters_that_another_cluster_told_of_are_forgotten(lab, relay, start_lab
     assert client.read("k").values == [b"live"]
 
 
+def test_a_first_read_and_a_first_mirror_that_overlap_choose_one_cluster(lab, relay, start_lab):
+    def hold_feed(link, data):
+        if b"CHANGES" in data:
+            is_held.set()
+            has_read.wait(30)
+        return data
+
+    drill, is_held, has_read = start_lab(4), threading.Event(), threading.Event()
+    lab.converge(lab.client().call("PUT", "k", "live"))
+    drill.converge(drill.client().call("PUT", "k", "drill"))
+    relay.port, relay.on_request = drill.node(1)["port"], hold_feed
+    with ThreadPoolExecutor() as pool, Relay() as to_live:
+        client = connect(relay.address, to_live.address, read_timeout=10)
+        opening = pool.submit(client.mirror, "k", staleness=30)
+        assert is_held.wait(30)
+        relay.port, to_live.port = None, lab.node(5)["port"]
+        [first] = eventually(lambda: served(client, "k")).values
+        relay.port = drill.node(1)["port"]
+        has_read.set()
+        with opening.result() as mirror:
+            assert eventually(lambda: served(mirror, "k")).values == [first] == client.read("k").values
+
+
 def test_a_silent_bystander_does_not_hold_up_the_search(lab):
     lab.run("pause", 6)
     start = time.monotonic()
@@ -318,19 +333,6 @@ def test_a_silent_bystander_does_not_hold_up_the_search(lab):
 def test_a_silent_bystander_does_not_use_up_a_timeout_shorter_than_the_silence(lab):
     lab.run("pause", 6)
     assert connect(lab.address(6), lab.address(5), silence=11, timeout=10).write(Write())
-
-
-def test_voters_are_asked_about_a_silent_primary_before_replicas(lab, monkeypatch):
-    voters = [lab.node(node)["port"] for node in range(5)]
-    cluster = Cluster([lab.address(lab.primary()), lab.address(5)], "default", None, None, 30)
-    cluster.connect_to_primary(time.monotonic()).close()
-    real, asked = socket.create_connection, []
-    monkeypatch.setattr(socket, "create_connection", lambda to, *more: asked.append(to) or real(to, *more))
-    cluster.on_silence(0.01)
-    monkeypatch.undo()
-    cluster.dismiss_witness()
-    [(_, port)] = asked
-    assert port in voters
 
 
 def test_a_write_does_not_wait_out_another_threads_search_for_the_primary(relayed, relay):
@@ -364,22 +366,6 @@ def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):
             call()
 
 
-@pytest.mark.parametrize("has_restarted", [False, True])
-def test_a_login_that_outlasts_its_try_is_kept_until_its_node_ends(has_restarted):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        server = "%s:%d" % listener.getsockname()
-        with closing(Dialer([server], "ops", "right", None)) as dialer:
-            with pytest.raises(ConnectionLost):
-                dialer.open(server, 0.02, lambda _: Merit.SERVES)
-            with listener.accept()[0] as first:
-                first.sendall(b"+OK\r\n")
-                if has_restarted:
-                    first.shutdown(socket.SHUT_WR)
-                with pytest.raises(ConnectionLost) if has_restarted else nullcontext():
-                    # Nobody answers a new login.
-                    dialer.open(server, 0.02, lambda _: Merit.SERVES).close()
-
-
 def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):
     relay.port = lab.node(5)["port"]
     relay.on_request = lambda link, data: (
@@ -388,23 +374,6 @@ def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):
     assert connect(relay.address, lab.address(6), read_timeout=10).read("k").values == [None]
     with pytest.raises(Error, match="NOPERM"):
         connect(relay.address, read_tries=1).read("k")
-
-
-def test_a_listed_name_that_does_not_resolve_is_passed_over(lab):
-    gone = "gone.test:7400"
-    real = socket.getaddrinfo
-
-    def resolve(host, *more, **named):
-        if host == "gone.test":
-            raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
-        return real(host, *more, **named)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(socket, "getaddrinfo", resolve)
-        client = connect(gone, lab.address(5))
-        assert client.write(Write()) and client.read("k").values == [None]
-        with pytest.raises(Error, match="cannot resolve"):
-            connect(gone)
 
 
 def test_a_reader_outlives_its_one_standby_and_its_idle_connections(lab, relay):
@@ -431,70 +400,6 @@ def test_a_reads_last_try_goes_to_a_voter_that_was_lost_lately(lab):
     lab.run("start", "voters")
     number = eventually(lambda: lab.client().call("PUT", "k", "v"))
     assert eventually(lambda: time.sleep(0.11) or served(client, "k", after=number), 20).values == [b"v"]
-
-
-def test_the_primary_is_reached_though_a_name_leads_elsewhere_too(lab, monkeypatch):
-    def resolve(host, port, *more, **named):
-        targets = [("127.0.0.1", ports[node]) for node in nodes] if host == "book.test" else [(host, port)]
-        return [found for target in targets for found in real(*target, *more, **named)]
-
-    real, primary = socket.getaddrinfo, lab.primary()
-    ports = [lab.node(node)["port"] for node in range(5)]
-    monkeypatch.setattr(socket, "getaddrinfo", resolve)
-    nodes = [primary]
-    before_the_move = connect("book.test:1", timeout=5)
-    nodes = [(primary + step) % 5 for step in range(1, 6)]
-    assert before_the_move.write(Write()) and connect("book.test:1", timeout=5).write(Write())
-
-
-def give_name(monkeypatch, *targets):
-    def resolve(host, port, *more, **named):
-        return [found for target in (targets if host == "book.test" else [(host, port)])
-                for found in real(*target, *more, **named)]
-
-    real = socket.getaddrinfo
-    monkeypatch.setattr(socket, "getaddrinfo", resolve)
-
-
-def test_a_name_leads_past_a_frozen_node(lab, monkeypatch):
-    with socket.create_server(("127.0.0.1", 0)) as frozen:
-        give_name(monkeypatch, frozen.getsockname(), ("127.0.0.1", lab.node(5)["port"]))
-        client = Client(["book.test:1"], name="desk", patience=20)
-        assert eventually(lambda: served(client, "k"), 10) and client.write(Write())
-
-
-def test_a_name_leads_past_a_node_that_knows_nobody(lab, monkeypatch):
-    for verb in ("partition", "kill", "start"):
-        lab.run(verb, 6)
-    eventually(lambda: lab.info(6))
-    give_name(monkeypatch, *(("127.0.0.1", lab.node(node)["port"]) for node in (6, 5)))
-    client = connect("book.test:1")
-    assert eventually(lambda: served(client, "k"), 10) and client.write(Write())
-
-
-@NEEDS_ROOT
-def test_a_name_leads_to_the_live_site(start_sites, monkeypatch):  # noqa: F811
-    live, warm, _ = start_sites()
-    give_name(monkeypatch, *(("127.0.0.1", lab.node(5)["port"]) for lab in (live, warm)))
-    put_at_both(live, "k")
-    writer, reader = connect("book.test:1"), connect("book.test:1", name="")
-    assert writer.write(Write()) and eventually(lambda: served(reader, "k"))
-    site(live, "switch")
-    put_at_both(warm, "k")
-    assert writer.write(Write()) and connect("book.test:1", name="new").write(Write())
-    assert eventually(lambda: served(reader, "k"))
-
-
-def test_a_name_leads_past_another_cluster(lab, start_lab, monkeypatch):
-    other = start_lab(5, memory="4MiB")
-    ours, theirs = (("127.0.0.1", each.node(5)["port"]) for each in (lab, other))
-    give_name(monkeypatch, ours)
-    cluster = Cluster(["book.test:1"], "", None, None, 30)
-    with closing(cluster.connect("book.test:1", 30)) as connection:
-        cluster.vouch_for(connection)
-    give_name(monkeypatch, theirs, ours)
-    with closing(cluster.connect("book.test:1", 30)) as connection:
-        assert connection.address == ours
 
 
 def test_a_discarded_number_is_refused_though_the_client_has_a_higher_one(lab):

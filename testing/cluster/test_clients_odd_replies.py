@@ -1,15 +1,10 @@
-"""The Python package against a node that says what no node does. The tests in clients/cpp/client do the same
-for C++."""
+"""A client against a node that says what no node does."""
 import socketserver
-import sys
 import threading
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Error, Refused, Status, Unavailable, Write  # noqa: E402
+from tidecast import Client, Error, Refused, Status, Unavailable, Write
 
 
 def bulk(text):
@@ -64,7 +59,7 @@ ODD = {
                          ids=lambda value: repr(value[:30]))
 def test_an_odd_reply_is_an_error_and_leaves_the_client_sound(node, client, verb, reply):
     node.replies[verb] = reply
-    with pytest.raises(Error, match="not that of a Tidecast node|has no address"):
+    with pytest.raises(Error, match="not that of a Tidecast node"):
         CALLS.get(verb, lambda client: client.write(Write()))(client)
     node.replies[verb] = USUAL[verb]
     assert (client.next().sequence if client.pending else client.write(Write())) == 5

@@ -1,18 +1,14 @@
 """The Python package's calls, and stock redis-py, on a running cluster."""
 import socket
-import sys
 import threading
 import time
 from array import array
-from pathlib import Path
 
 import pytest
 import redis
 
 from harness import eventually
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import (Client, Error, NotApplied, Refused, Status, Unavailable,  # noqa: E402
+from tidecast import (Client, Error, NotApplied, Refused, Status, Unavailable,
                       Write, encode_int64, int64_at)
 
 
@@ -101,11 +97,21 @@ def test_a_write_stays_pending_while_there_is_no_primary(lab):
     assert int64_at(lab.read(5, "k", after=client.sequence)[1]) == 1
 
 
-def test_arguments_are_sent_exactly_or_refused():
-    assert Write().put("k", memoryview(array("q", [7]))).words == Write().put(b"k", encode_int64(7)).words
-    for bad in (lambda: Write().add("k", 0, 1.5), lambda: Write().put("k", 7)):
+def test_arguments_are_sent_exactly_or_refused(lab):
+    client = connect(lab, 5)
+    client.write(Write().put("k", memoryview(array("q", [7]))).put(value="é", key=bytearray(b"named")))
+    assert client.read("k", memoryview(b"named")).values == [encode_int64(7), "é".encode()]
+    for bad in (lambda: Write().add("k", 0, 1.5), lambda: Write().put("k", 7), lambda: Write().put("k"),
+                lambda: Write().put("k", key="k"), lambda: Write().put("k", "v", "w"), lambda: Write(1),
+                lambda: client.submit(None), lambda: client.read_ranges(7), lambda: client.read(after=1.0)):
         with pytest.raises(TypeError):
             bad()
+    for bad in (lambda: Write().add("k", 0, 2**63), lambda: Write().patch("k", 2**32, ""),
+                lambda: Write().patch("k", -1, ""), lambda: Write().put("\ud800", ""),
+                lambda: client.read(after=-1), lambda: client.read_ranges(("k", 0))):
+        with pytest.raises(ValueError):
+            bad()
+    assert not client.pending
 
 
 @pytest.mark.parametrize("servers", [[], "127.0.0.1:1", ["127.0.0.1"], ["127.0.0.1:99999"]])

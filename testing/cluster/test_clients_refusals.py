@@ -1,19 +1,20 @@
 """A rejected write among other sessions' writes, after a change of primary."""
-from ctypes import CDLL, POINTER, c_int64, c_size_t, c_uint32, c_void_p
+from ctypes import POINTER, c_int64, c_size_t, c_uint32, c_void_p
 
-from harness import TIDECAST, eventually
+from callers import ClientOptions, c_library, options
+from harness import eventually
 
 STATUSES = "applied guard_failed full rejected skipped unknown fenced".split()
 PUT = 0
 
 
 def test_a_rejected_write_costs_another_session_nothing(lab):
-    c = CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))
+    c = c_library()
     for call in (c.tidecast_client_open, c.tidecast_client_session, c.tidecast_write_new):
         call.restype = c_void_p
     c.tidecast_client_next.restype = POINTER(c_uint32)
-    careless = c_void_p(c.tidecast_client_open(lab.address(5).encode(), b"desk", None, None, None,
-                                               c_int64(60_000), c_int64(10_000)))
+    careless = c_void_p(c.tidecast_client_open(options(
+        ClientOptions, servers=lab.address(5).encode(), name=b"desk", timeout_ms=60_000, silence_ms=10_000)))
     innocent = c_void_p(c.tidecast_client_session(careless))
 
     def submit(session, key, value):

@@ -1,19 +1,11 @@
 """What a client has been shown, by a failed guard or a feed, and what it has not."""
-import ctypes
-import sys
-
 import pytest
 
-from harness import TIDECAST
-from test_bindings import ROOT
-
-sys.path.insert(0, str(ROOT / "clients/python"))
-from tidecast import Client, Write  # noqa: E402
+from tidecast import Client, Write
 
 
 @pytest.mark.parametrize("seen_by", ["failed guard", "feed", "mirror"])
 def test_a_read_is_no_older_than_what_the_client_was_just_told(lab, seen_by):
-    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))
     lab.run("fault", "--to", 5, "--delay", "20ms")  # Well within the lab's bound of 100 ms.
     rival, missing = lab.client(), []
     with Client([lab.address(5), lab.address(6)], name="desk", patience=10) as client:
@@ -41,19 +33,3 @@ def test_a_failed_guard_has_a_number_only_for_a_connection_that_asks(lab):
     for connection, ending in ((asking, f" {number + 1}"), (plain, ""), (asking, f" {number + 1}")):
         connection.send(*once, "ABSENT", "k")
         assert str(connection.receive()) == "GUARD 1 exists" + ending
-
-
-def test_a_save_leaves_out_the_write_that_an_interrupted_feed_did_not_give(lab, tmp_path, monkeypatch):
-    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))
-    client, file = Client([lab.address(5)], timeout=60), tmp_path / "mirror"
-    lab.converge(lab.client().call("WRITE", "PUT", "k1", "old", "PUT", "k2", "gone"))
-    with client.follow("k", file) as feed:
-        lab.client().call("WRITE", "PATCH", "k1", 0, "O", "REMOVE", "k2", "PUT", "k3", "new")
-        # As a signal handler may, after the C call.
-        monkeypatch.setattr(feed, "_parse", lambda sequence, *_: sequence and sys.exit())
-        with pytest.raises(SystemExit):
-            feed.next(60)
-        feed.mirror.save()
-    with client.follow("k", file, feed.cursor) as feed:
-        assert feed.next(30).changes == [(b"k1", b"old", b"Old"), (b"k2", b"gone", None),
-                                         (b"k3", None, b"new")]

@@ -11,7 +11,6 @@ from test_bindings import JNA, ROOT, WITH_LIBRARY
 from test_security import SECRETS, files, port  # noqa: F401 (fixtures)
 
 PROGRAMS = ROOT / "testing/cluster/clients"
-ENVIRONMENT = {**WITH_LIBRARY, "PYTHONPATH": str(ROOT / "clients/python")}
 
 
 @pytest.fixture(params=["c", "python"])
@@ -30,7 +29,7 @@ def socket_states(pid):
 
 
 def check_fork(*command):
-    with subprocess.Popen(list(map(str, command)), env=ENVIRONMENT, text=True, stdin=subprocess.PIPE,
+    with subprocess.Popen(list(map(str, command)), env=WITH_LIBRARY, text=True, stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as parent:
         child = takewhile(lambda line: line != "exited", map(str.strip, parent.stdout))
         assert list(child) == ["turned away 10", "local 1", "unused 1"]
@@ -49,7 +48,7 @@ def test_a_child_does_not_end_its_parents_tls_sessions(lab, forks, files, port):
 
 def test_threads_share_python_objects(lab):
     result = run(sys.executable, "-B", PROGRAMS / "threads.py", lab.address(5), lab.node(6)["table"],
-                 env=ENVIRONMENT)
+                 env=WITH_LIBRARY)
     assert result.stdout == "right\n"
 
 
@@ -57,5 +56,5 @@ def test_threads_share_java_objects(lab, tmp_path):
     run("javac", "-encoding", "UTF-8", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", tmp_path,
         PROGRAMS / "Threads.java")
     result = run("java", "-ea", "-cp", f"{JNA}:{tmp_path}", "Threads", lab.address(5), lab.node(6)["table"],
-                 env=ENVIRONMENT, cwd=tmp_path)
+                 env=WITH_LIBRARY, cwd=tmp_path)
     assert result.stdout == "right\n"

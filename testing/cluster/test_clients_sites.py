@@ -1,17 +1,14 @@
 """The libraries across two sites. Java's stands for the C and C++ ones, which it is built on."""
 import subprocess
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import NEEDS_ROOT, eventually
-from test_bindings import ROOT, WITH_LIBRARY, build_java
+from test_bindings import WITH_LIBRARY, build_java
 from test_sites import PROMOTE, await_closed, site, start_sites  # noqa: F401
-
-sys.path.insert(0, str(ROOT / "clients/python"))
-from tidecast import Client, Discarded, Error, Refused, Write, int64_at  # noqa: E402
+from tidecast import Client, Discarded, Error, Refused, Write, int64_at
 
 pytestmark = NEEDS_ROOT
 

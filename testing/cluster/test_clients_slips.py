@@ -1,15 +1,11 @@
 """Null arguments and endless timeouts, in each language that can pass them."""
-import ctypes
 import math
-import sys
 
 import pytest
 
-from harness import TIDECAST, run
-from test_bindings import ROOT, WITH_LIBRARY, build_c, build_java
-
-sys.path.insert(0, str(ROOT / "clients/python"))
-from tidecast import Client, Error, Reader, Write  # noqa: E402
+from harness import run
+from test_bindings import WITH_LIBRARY, build_c, build_java
+from tidecast import Client, Error, Reader, Write
 
 
 def test_c(lab, tmp_path):
@@ -22,7 +18,6 @@ def test_java(lab, tmp_path):
 
 
 def test_python(lab):
-    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))
     times = dict.fromkeys(["timeout", "silence", "patience", "read_timeout"], math.inf)
     with (Client([lab.address(5)], name="python", **times) as client,
           client.follow(staleness=math.inf) as feed, Reader(lab.node(6)["table"], math.inf) as reader):

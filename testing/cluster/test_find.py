@@ -1,30 +1,23 @@
 """Groups of keys on a running cluster, through FIND and each library."""
-import ctypes
 import os
 import random
-import sys
 import threading
 from contextlib import contextmanager
-from ctypes import c_char_p, c_size_t, c_uint64, c_void_p
-from pathlib import Path
 
 import pytest
 
 from cluster import Cluster, appliers
-from harness import TIDECAST, eventually, run, tidecast
+from callers import c_client, c_find
+from harness import eventually, run, tidecast
 from resp_client import ReplyError
 from test_bindings import WITH_LIBRARY, build_c, build_java
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Reader, Refused  # noqa: E402
-from tidecast.library import ReadingPointer, bytes_array, copy_reading, library  # noqa: E402
+from tidecast import Client, Reader, Refused
 
 POSITIONS, HOLDERS = "pos:?:*", "pos:*:?"
 PATTERNS = f'["{POSITIONS}", "{HOLDERS}"]'
 
 
 def local_reader(lab, node, patience=60):
-    ctypes.CDLL(str(TIDECAST.parent / "libtidecast_c.so.0"))
     return Reader(lab.node(node)["table"], patience=patience)
 
 
@@ -201,12 +194,8 @@ def python_finder(servers):
 
 @contextmanager
 def c_finder(servers):
-    find = ctypes.CDLL(str(TIDECAST.parent / "libtidecast_c.so.0")).tidecast_client_find
-    find.restype = ReadingPointer
-    find.argtypes = [c_void_p, c_uint64, c_char_p, c_void_p, c_size_t, c_char_p, c_size_t]
-    client = library().tidecast_client_open(",".join(servers).encode(), None, None, None, None, 0, 30_000)
-    yield lambda: copy_reading(find(client, 0, HOLDERS.encode(), bytes_array([b"x"]), 1, b"", 0))[0].values
-    library().tidecast_client_close(client)
+    client = c_client(servers, silence_ms=30_000)
+    yield lambda: c_find(client, HOLDERS, b"x")
 
 
 @pytest.mark.parametrize("finder", [python_finder, c_finder])

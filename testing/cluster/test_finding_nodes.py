@@ -9,7 +9,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from callers import CALLERS, KEY, PATTERN, Client, c_library, unless_refused
+from callers import CALLERS, KEY, PATTERN, Client, unless_refused
 from cluster import STEADY
 from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 from relay import Relay
@@ -137,7 +137,6 @@ def sites(start_sites):  # noqa: F811
 
 @pytest.fixture
 def table(sites, tmp_path):
-    c_library()
     with ExitStack() as stack:
         yield Table(tmp_path, stack)
 
@@ -207,7 +206,6 @@ def test_a_switch(sites, table):
 
 def test_a_promotion_beside_a_closed_site(start_sites, tmp_path):  # noqa: F811
     live, warm, link = start_sites(strict="yes", settings=SETTINGS)
-    c_library()
     with ExitStack() as stack:
         table = Table(tmp_path, stack)
         table.add_all([lab.address(node) for lab in (live, warm) for node in (3, 4, 5)], "promotion")

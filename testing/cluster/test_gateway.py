@@ -9,9 +9,9 @@ from cluster import STEADY
 from deployed import Deployed
 from harness import NEEDS_ROOT, eventually, run
 from resp_client import int64
-from test_bindings import JNA, ROOT
+from test_bindings import JNA, ROOT, WITH_LIBRARY
 from test_clients import await_requests, cpp, spawn  # noqa: F401 (fixtures)
-from test_clients_shared import ENVIRONMENT, PROGRAMS
+from test_clients_shared import PROGRAMS
 
 # It prints the value of each key that it is given, or the refusal. Its silence outlasts the test.
 PYTHON_READS = """
@@ -28,7 +28,7 @@ for key in sys.stdin:
 def java(folder, name):
     run("javac", "-encoding", "UTF-8", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", folder,
         PROGRAMS / f"{name}.java")
-    return ["env", f"LD_LIBRARY_PATH={ENVIRONMENT['LD_LIBRARY_PATH']}", "java", "-ea", "-cp",
+    return ["env", f"LD_LIBRARY_PATH={WITH_LIBRARY['LD_LIBRARY_PATH']}", "java", "-ea", "-cp",
             f"{JNA}:{folder}", name]
 
 
@@ -76,8 +76,8 @@ def test_one_threads_rejected_writes_cost_the_others_nothing(lab, cpp, spawn):  
 @pytest.fixture(params=["c", "python"])
 def reads(request, tmp_path):
     if request.param == "python":
-        return ["env", f"PYTHONPATH={ENVIRONMENT['PYTHONPATH']}", sys.executable, "-B", "-c", PYTHON_READS]
-    library = ENVIRONMENT["LD_LIBRARY_PATH"]
+        return ["env", f"PYTHONPATH={WITH_LIBRARY['PYTHONPATH']}", sys.executable, "-B", "-c", PYTHON_READS]
+    library = WITH_LIBRARY["LD_LIBRARY_PATH"]
     run("cc", "-std=gnu99", "-Wall", "-Wextra", "-Werror", "-I", ROOT / "include", "-o", tmp_path / "reads",
         PROGRAMS / "reads.c", "-L", library, f"-Wl,-rpath,{library}", "-ltidecast_c")
     return [tmp_path / "reads"]
@@ -100,7 +100,7 @@ def test_the_examples_log_in_to_a_deployed_cluster(cpp, tmp_path):  # noqa: F811
         cluster.deploy(settings=STEADY)
         from_windows = tmp_path / "password"
         from_windows.write_text((cluster.site / "writer.password").read_text(), "utf-8-sig", newline="\r\n")
-        login = {**os.environ, "PYTHONPATH": ENVIRONMENT["PYTHONPATH"], "TIDECAST_USER": "writer",
+        login = {**os.environ, "PYTHONPATH": WITH_LIBRARY["PYTHONPATH"], "TIDECAST_USER": "writer",
                  "TIDECAST_PASSWORD_FILE": str(from_windows),
                  "TIDECAST_TLS_CA": str(cluster.site / "ca.pem")}
         server, primary = f"{cluster.ip(5)}:7400", cluster.client(0, "writer")

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import run
+from test_bindings import check_local_reads
 
 ROOT = Path(__file__).parents[2]
 
@@ -27,13 +28,18 @@ def guide(tmp_path_factory):
     return text.replace("URL", repository.as_uri()).replace("COMMIT", commit)
 
 
-def test_pip_installs_the_python_library(guide, tmp_path):
-    requirement = re.search(r'pip install "(git\+.*)"', guide)[1]
-    run(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", tmp_path,
-        requirement)
-    found = run(sys.executable, "-c", "import tidecast; print(tidecast.__file__)", cwd="/",
-                env={**os.environ, "PYTHONPATH": str(tmp_path)})
-    assert found.stdout.startswith(str(tmp_path))
+def test_pip_installs_the_python_library_from_git_and_from_its_wheel(guide, start_lab, tmp_path):
+    def install(source, target):
+        run(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--cache-dir",
+            tmp_path / "cache", "--target", target, source, env={**os.environ, "CMAKE_BUILD_TYPE": "None"})
+        assert (target / "tidecast/py.typed").exists() and (target / "tidecast/_core.pyi").exists()
+        return target
+
+    from_git = install(re.search(r'pip install "(git\+.*)"', guide)[1], tmp_path / "git")
+    [wheel] = tmp_path.glob("cache/**/tidecast-*-cp310-abi3-linux_x86_64.whl")
+    lab = start_lab(6)
+    for library in (from_git, install(wheel, tmp_path / "wheel")):
+        check_local_reads(lab, library)
 
 
 def test_cmake_fetches_and_builds_the_cpp_library(guide, tmp_path):

@@ -13,7 +13,7 @@ from cluster import STEADY, VOTERS
 from deployed import Deployed
 from harness import NEEDS_ROOT, eventually, run, tidecast
 from resp_client import ReplyError
-from test_bindings import ROOT, WITH_LIBRARY, build_c, build_java
+from test_bindings import WITH_LIBRARY, build_c, build_java
 from test_clients import node_folder  # noqa: F401 (fixture)
 
 pytestmark = NEEDS_ROOT
@@ -99,7 +99,7 @@ def test_limits_are_guarded_listed_and_audited_and_outlive_the_site(cluster):
 
 def test_gateways_in_c_java_and_python(cluster, tmp_path):
     login = {**WITH_LIBRARY, "GATEWAY_USER": "writer", "GATEWAY_PASSWORD": cluster.password("writer"),
-             "GATEWAY_TLS_CA": str(cluster.site / "ca.pem"), "PYTHONPATH": str(ROOT / "clients/python")}
+             "GATEWAY_TLS_CA": str(cluster.site / "ca.pem")}
     places = (f"{cluster.ip(5)}:7400", cluster.etc(5) / "../var/table")
     assert "\n5000 5000" in run(*build_c(tmp_path), *places, 5000, env=login).stdout
     assert "\n5000 5000" in run(*build_java(tmp_path), *places, 5000, env=login).stdout

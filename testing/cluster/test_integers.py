@@ -2,9 +2,7 @@
 import array
 import ctypes
 import itertools
-import sys
 from functools import partial
-from pathlib import Path
 
 import pytest
 
@@ -12,9 +10,7 @@ from harness import TIDECAST, run
 from resp_client import ReplyError, int64
 from test_bindings import WITH_LIBRARY, build_java
 from test_commands import refusal, run_tool
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Reader, Write, int64_at  # noqa: E402
+from tidecast import Client, Reader, Write, int64_at
 
 
 def test_integers_are_typed_and_shown_as_numbers(lab):
@@ -81,14 +77,13 @@ def in_python(value):
 
 
 def in_c(value):
-    library, number = ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0"))), ctypes.c_int64()
+    library, number = ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.1"))), ctypes.c_int64()
     status = library.tidecast_int64_at(value, ctypes.c_size_t(8), ctypes.c_size_t(0), ctypes.byref(number))
     return "text" if status < 0 else str(number.value)
 
 
 def test_python_takes_no_number_for_bytes(lab):
     """These have buffers, as NumPy's numbers do."""
-    in_c(bytes(8))  # The package then finds the library.
     with Client([lab.address(5)]) as client, Reader(lab.node(5)["table"]) as reader:
         calls = [partial(Write().put, "limit"), lambda prefix: client.mirror([prefix]), client.read,
                  reader.read, partial(client.find, "p:?:*"), partial(reader.find, "p:?:*")]

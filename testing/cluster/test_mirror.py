@@ -1,5 +1,4 @@
 """The libraries' feeds and mirrors, and the reader's wait. What needs no cluster is in feeds_test.cpp."""
-import ctypes
 import os
 import random
 import signal
@@ -13,7 +12,7 @@ from contextlib import closing, suppress
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, Cluster
-from harness import TIDECAST, eventually, run
+from harness import eventually, run
 from load import Load, count_of
 from test_archive_gaps import outrun
 from test_bindings import ROOT, WITH_LIBRARY, build_c, build_java
@@ -21,11 +20,6 @@ from test_bulk import MARKER
 from test_security import files  # noqa: F401 (a fixture)
 from test_unfinished_import import import_half
 from tidecast import Client, Error, FeedBroken, Kind, Reader, Refused, Unavailable
-
-
-@pytest.fixture(autouse=True)
-def c_library():
-    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))  # Where the package will find it.
 
 
 def connect(lab, **options):
@@ -224,9 +218,8 @@ def test_the_ledger_example_books_each_change_once_however_often_it_is_killed(la
     expected = [(writer.call("PUTINT", "pos:1", 500), b"pos:1", 500)]
     lab.converge(expected[0][0])
     command = [sys.executable, "-B", ROOT / "clients/examples/ledger.py", lab.address(5), "pos:", folder]
-    environment = {**WITH_LIBRARY, "PYTHONPATH": str(ROOT / "clients/python")}
     for seconds in (0.3, 0.05, 1.3, 0.2, 0):
-        with subprocess.Popen(command, env=environment) as ledger:
+        with subprocess.Popen(command, env=WITH_LIBRARY) as ledger:
             try:
                 eventually(lambda: has_reached(expected[-1][0]))
                 end = time.monotonic() + seconds

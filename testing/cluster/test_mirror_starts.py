@@ -4,7 +4,7 @@ import re
 import time
 from contextlib import ExitStack
 
-from callers import KEY, Client, c_library
+from callers import KEY, Client, unless_refused
 from harness import eventually
 from relay import Relay
 
@@ -12,16 +12,33 @@ SHORT_LOG = {"storage.retain_log": "8MiB", "storage.largest_share": 0, "storage.
              "retransmit_buffer": "4MiB", "timers.election": "2s"}
 
 
+def rename_primary(replies, address):
+    def rename(info):
+        lines = re.sub(rb"\nprimary:[\d.:]+", f"\nprimary:{address}".encode(), info[2])
+        return b"$%d\r\n%b" % (int(info[1]) + len(lines) - len(info[2]), lines)
+
+    return re.sub(rb"\$(\d+)\r\n([^$]*\nprimary:[\d.:]+)", rename, replies)
+
+
 def test_a_mirror_that_was_told_of_a_dead_primary_learns_the_voters_from_the_next(lab, free_address):
-    c_library()
     lab.converge(lab.client().call("PUT", KEY, "v"))
-    dead = f"\nprimary:{free_address}".encode()
-    with Relay(lab.node(5)["port"]) as relay, Client([relay.address]) as client:
-        relay.on_reply = lambda _, data: re.sub(rb"\nprimary:[\d.:]+", dead, data)
+    primary, surveys = lab.primary(), []
+
+    def name_primary(address):
+        relay.on_reply = lambda _, data: rename_primary(data, address)
+
+    with (Relay(lab.node(5)["port"]) as relay, Relay(lab.node(primary)["port"]) as to_primary,
+          Client([relay.address], read_timeout=10) as client):
+        to_primary.on_reply = lambda _, data: surveys.append(data) or data
+        name_primary(free_address)
         with client.mirror(KEY, staleness=2):
-            relay.on_reply = lambda _, data: data
-            roster = client._roster
-            eventually(lambda: roster.catch_up() or roster.voters >= set(map(lab.address, range(5))), 20)
+            name_primary(to_primary.address)
+            eventually(lambda: b"address:" in b"".join(surveys), 20)
+            for each in (relay, to_primary):
+                each.port = None  # The mirror's connections stay, but no read can take either way.
+            name_primary(free_address)
+            lab.run("kill", primary)
+            assert eventually(lambda: unless_refused(client.read)(KEY)).values == [b"v"]
 
 
 def test_a_snapshot_that_outlasts_the_log_becomes_a_mirror_though_its_keys_are_written(start_lab):
@@ -46,7 +63,6 @@ def test_a_snapshot_that_outlasts_the_log_becomes_a_mirror_though_its_keys_are_w
                 time.sleep(0.01)
         return data
 
-    c_library()
     with ExitStack() as stack:
         relays, exports = [stack.enter_context(Relay()) for _ in range(6)], set()
         routes = {f"{node}:clients.advertise": relay.address for node, relay in enumerate(relays)}

@@ -12,7 +12,7 @@ from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
 from test_archive import Archiver, changes
-from test_mirror import c_library, connect  # noqa: F401 (a fixture)
+from test_mirror import connect
 from test_restore import deposit
 from test_retire import advice, start_without
 

@@ -1,5 +1,5 @@
 """What a Python client's open mirror learns, a move or new voters, reaches its other calls."""
-from callers import KEY, Client, Write, c_library, unless_refused
+from callers import KEY, Client, Write, unless_refused
 from harness import eventually
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401
 
@@ -9,7 +9,6 @@ def await_value(mirror, value):
 
 
 def test_a_client_knows_the_voters_that_its_mirror_reads(start_sites):  # noqa: F811
-    c_library()
     old, new, _ = start_sites()
     client = Client([old.address(5), new.address(5)], name="desk", timeout=10)
     assert client.write(Write().put(KEY, "old"))
@@ -24,7 +23,6 @@ def test_a_client_knows_the_voters_that_its_mirror_reads(start_sites):  # noqa: 
 
 
 def test_a_client_whose_mirror_is_at_the_promoted_site_writes_there(start_sites):  # noqa: F811
-    c_library()
     old, new, link = start_sites()
     client = Client([old.address(5), new.address(5)], name="desk", timeout=30, read_timeout=1)
     assert client.write(Write().put(KEY, "old"))

@@ -4,6 +4,7 @@ import re
 import socket
 import ssl
 import subprocess
+import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,9 +13,10 @@ from contextlib import suppress
 import pytest
 import redis
 
-from harness import eventually, tidecast
+from harness import eventually, run, tidecast
 from resp_client import encode
-from test_clients_network import Client, Error, Write
+from test_bindings import WITH_LIBRARY
+from test_clients_network import Client
 
 SECRETS = {"default": "r-2f9c41d07b", "desk": "w-8e03a6c55d", "ops": "a-71b4e9f280"}
 SECURED = 4
@@ -144,8 +146,22 @@ def test_handshakes_take_no_time_from_the_client_threads(lab, port, files):
     assert time_of("clients") - before["clients"] < time_of("accept") - before["accept"]
 
 
+WRITES_BY_NAME = """
+import os, sys, tidecast
+password, authority, comes_back, address, *servers = sys.argv[1:]
+client = tidecast.Client(servers, name="desk", user="desk", password=password, tls_ca=authority)
+if int(comes_back):
+    del os.environ["GONE"]
+assert client.write(tidecast.Write())
+try:
+    tidecast.Client([address, "other.test:1"], tls_ca=authority, read_timeout=10, read_tries=1).read("k")
+except tidecast.Error as error:
+    print(error)
+"""
+
+
 @pytest.mark.parametrize("comes_back", [True, False])
-def test_a_client_trusts_a_voter_whose_name_did_not_resolve(lab, files, monkeypatch, comes_back):
+def test_a_client_trusts_a_voter_whose_name_did_not_resolve(lab, files, tmp_path, comes_back):
     subprocess.run(["openssl", "req", "-x509", "-key", files["tls_key"], "-subj", "/CN=node", "-addext",
                     "subjectAltName=DNS:voter.test,DNS:replica.test", "-out", files["tls_certificate"]],
                    check=True, capture_output=True)
@@ -154,22 +170,12 @@ def test_a_client_trusts_a_voter_whose_name_did_not_resolve(lab, files, monkeypa
         lab.run("kill", node)
         lab.run("start", node, *(f"--set=clients.{name}={path}" for name, path in files.items()))
     eventually(lambda: lab.client().call("HANDOVER", SECURED) == SECURED)
-    gone, resolve = {"voter.test"}, socket.getaddrinfo
-
-    def resolve_on_loopback(host, *more, **named):
-        if host in gone:
-            raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
-        return resolve("127.0.0.1", *more, **named)
-
-    monkeypatch.setattr(socket, "getaddrinfo", resolve_on_loopback)
-    client = Client(servers, name="desk", user="desk", password=SECRETS["desk"],
-                    tls_ca=files["tls_certificate"])
-    if comes_back:
-        gone.clear()
-    assert client.write(Write())
-    with pytest.raises(Error, match="mismatch"):
-        Client([lab.address(SECURED), "other.test:1"], tls_ca=files["tls_certificate"], read_timeout=10,
-               read_tries=1).read("k")
+    names = tmp_path / "names.so"
+    run("cc", "-shared", "-fPIC", Path(__file__).with_name("clients") / "names.c", "-o", names)
+    result = run(sys.executable, "-B", "-c", WRITES_BY_NAME, SECRETS["desk"], files["tls_certificate"],
+                 int(comes_back), lab.address(SECURED), *servers,
+                 env={**WITH_LIBRARY, "LD_PRELOAD": str(names), "GONE": "voter.test"})
+    assert "mismatch" in result.stdout
 
 
 def test_a_client_gets_in_while_its_password_is_being_guessed(port, files):

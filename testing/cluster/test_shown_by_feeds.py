@@ -1,9 +1,9 @@
 """A client's reads reflect what its feeds and mirrors have shown, or say that it was discarded."""
 import ctypes
-from ctypes import c_int64, c_size_t, c_uint64, c_void_p
+from ctypes import c_int64, c_size_t, c_void_p
 
-from callers import (KEY, Client, CppCaller, PythonCaller, Range, ReadingPointer, Refused, bytes_array,
-                     c_call, c_library, c_object, copy_reading, unless_refused)
+from callers import (KEY, WHOLE_KEY, Client, CppCaller, FeedOptions, PythonCaller, Refused, c_call, c_object,
+                     c_read, options, unless_refused)
 from harness import eventually
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401
 
@@ -21,14 +21,13 @@ class PythonFollower(PythonCaller):
 
 class CppFollower(CppCaller):
     def follow(self):
-        source = (self.client, bytes_array([KEY]), c_size_t(1), None)
-        self.mirror = c_object("client_mirror", "mirror_close", *source, c_int64(2000))
-        self.feed = c_object("client_changes", "feed_close", *source)
+        key = {"prefixes": ctypes.pointer(WHOLE_KEY.key), "count": 1}
+        self.mirror = c_object("client_mirror", "mirror_close", self.client,
+                               options(FeedOptions, **key, staleness_ms=2000))
+        self.feed = c_object("client_changes", "feed_close", self.client, options(FeedOptions, **key))
 
     def read_mirror(self):
-        whole = ctypes.byref(Range(KEY.encode(), len(KEY), 0, 2**32 - 1))
-        reading = c_call("mirror_read", ReadingPointer, self.mirror, c_uint64(0), whole, c_size_t(1))
-        return copy_reading(reading)[0].values[0]
+        return c_read("mirror_read", self.mirror, ctypes.byref(WHOLE_KEY), c_size_t(1))[0]
 
     def next(self):
         event = ctypes.byref(c_void_p())
@@ -53,7 +52,6 @@ def test_a_client_is_told_when_what_it_was_shown_is_discarded(start_sites):  # n
         for each in mirrored:
             eventually(lambda: unless_refused(each.read_mirror)() == value)
 
-    c_library()
     old, new, link = start_sites()
     put_at_both(old, KEY, "trading")
     fed, mirrored = ([kind([old.address(5), new.address(5)], kind.__name__ + way)
@@ -75,7 +73,6 @@ def test_a_client_is_told_when_what_it_was_shown_is_discarded(start_sites):  # n
 
 
 def test_pythons_contents_raise_its_clients_number(lab):
-    c_library()
     lab.converge(number := lab.client().call("PUT", KEY, "v"))
     with Client([lab.address(5)]) as client, client.follow(KEY) as feed:
         assert next(feed.contents()) == (KEY.encode(), b"v")

@@ -1,8 +1,6 @@
 """The secret that places keys in a table, as listings and their cursors show it."""
-import ctypes
 import itertools
 import shutil
-import sys
 from pathlib import Path
 
 import pytest
@@ -11,9 +9,7 @@ from harness import TIDECAST, eventually, run, tidecast
 from resp_client import ReplyError
 from test_bindings import JNA, ROOT, WITH_LIBRARY
 from test_restore import RECOVER_ALONE, lose_voters, start_voters
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Reader, Refused  # noqa: E402
+from tidecast import Client, Reader, Refused
 
 KEYS = sorted(b"position:%d" % number for number in range(5000))
 
@@ -121,7 +117,6 @@ def test_a_listing_does_not_go_on_after_a_power_cut(lab):
     """The pages that it has may lack keys whose removal is then discarded."""
     fill(lab)
     cursor, _ = page(lab, 5, 0)
-    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))  # Where the package will find it.
     sources = [Client([lab.address(5)], patience=10), Reader(lab.node(5)["table"], patience=10)]
     begun = [source.keys("position:") for source in sources]
     assert all(next(keys) for keys in begun)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from callers import Client, c_library
+from callers import Client
 from harness import eventually, tidecast
 from resp_client import ReplyError, int64
 from test_restore import assert_discarded, lose_voters, start_voters
@@ -47,7 +47,6 @@ def test_its_five_folders_keep_every_write_with_its_claim_and_receipt(lab, tmp_p
 
 def test_its_mirror_and_cursor_go_on_with_the_next_write(lab, tmp_path, expected):
     start_from(lab, tmp_path / "stopped")
-    c_library()
     client = Client([lab.address(5)], timeout=60)
     with client.follow(["exposure:", "limit:"], tmp_path / "mirror", expected["cursor"]) as feed:
         assert dict(feed.contents()) == {b"exposure:7": int64(20), b"limit:7": int64(LIMIT)}

@@ -1,15 +1,13 @@
 """Guards that compare with a stored integer."""
 import re
-import sys
 from pathlib import Path
 
 import pytest
 
 from resp_client import ReplyError
+from tidecast import Client, NotApplied, Write, encode_int64
 
 ROOT = Path(__file__).parents[2]
-sys.path.insert(0, str(ROOT / "clients/python"))
-from tidecast import Client, NotApplied, Write, encode_int64  # noqa: E402
 
 
 def test_the_readmes_write_stops_approving_once_the_limit_is_lowered(lab):

@@ -1,16 +1,11 @@
 """While an import is unfinished, no interface takes a key that it has not reached for absent."""
-import ctypes
-import sys
-from pathlib import Path
-
 import pytest
 
-from harness import TIDECAST, eventually
+from harness import eventually
 from resp_client import ReplyError, int64
 from test_bulk import MARKER, changes, on, refusal, restore_all, whole
 from test_metrics import scrape
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Reader, Refused, Status, Write  # noqa: E402
+from tidecast import Client, Reader, Refused, Status, Write
 
 HALF = "key,value_int64\nlimit:42,1000\n"
 RESERVE = "DEFAULTINT exposure:42 0 ADD exposure:42 0 250 ATMOSTKEY exposure:42 0 limit:42 0".split()
@@ -42,7 +37,6 @@ def test_a_serving_cluster_refuses_only_missing_keys_until_the_import_is_abandon
                         "READAFTER 1 exposure:42", "LIST exposure: 0"):
             with pytest.raises(ReplyError, match="STALE importing"):
                 client.call(*command.split())
-    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))  # Where the package will find it.
     with Client([lab.address(6)], name="gateway", patience=10) as library:
         for source in (library, Reader(lab.node(6)["table"], patience=10)):
             assert source.read("earlier").values == [b"kept"]

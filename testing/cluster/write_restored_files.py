@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from callers import Client, c_library
+from callers import Client
 from cluster import SMALL_LOG, STEADY, VOTERS
 from harness import Lab, eventually, tidecast
 from resp_client import ReplyError
@@ -88,7 +88,6 @@ def write_files(lab, out):
 
 
 def main(out):
-    c_library()
     lab = Lab(out / "lab")
     lab.up(5, settings={**SMALL_LOG, **STEADY})
     try:

@@ -41,6 +41,7 @@ Claimant::Progress Claimant::on_reply(const Reply& reply) {
     if (!may_be_applied) errand_ = Errand::none;
     throw Rejected(std::string(reply.text));
   }
+  if (!is_free && reply.word(2).empty()) malformed();
   // No write has the highest number, so no copy with that is applied, and the refusal names a write.
   free_at_ = is_free ? parse_number(reply.word(1)) : kMaxSequence;
   const std::uint64_t successor = is_free ? 0 : parse_number(reply.word(1));

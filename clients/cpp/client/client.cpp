@@ -116,6 +116,9 @@ struct Client::State {
 Client::Client(const ClientOptions& options)
     : state_(new State{{new Shared(with_finite_times(options)), client::DeleteIfOwned()},
                        client::PerThread<Caller>(false)}) {}
+Client::Client(const ClientOptions& options, const client::Roster& known) : Client(options) {
+  state_->shared->cluster.roster().stay_with(known);
+}
 Client::Client(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
@@ -155,6 +158,9 @@ void Client::submit(const Write& write) { state_->pipeline().submit(state_->lane
 void Client::flush() { state_->pipeline().flush(); }
 Outcome Client::next() { return state_->pipeline().next(*state_->lane()); }
 std::optional<Outcome> Client::poll() { return state_->pipeline().poll(*state_->lane()); }
+bool Client::has_outcome() const { return state_->pipeline().has_outcome(*state_->lane()); }
+bool Client::has_room() const { return state_->pipeline().has_room(*state_->lane()); }
+void Client::make_room() { state_->pipeline().make_room(*state_->lane()); }
 std::uint64_t Client::last_request() { return state_->pipeline().last_request(); }
 std::optional<Outcome> Client::last_outcome() { return state_->pipeline().last_outcome(*state_->lane()); }
 void Client::forget() { state_->pipeline().forget(*state_->lane()); }
@@ -172,8 +178,13 @@ ChangeFeed Client::changes(const ChangeOptions& options) { return {state_->origi
 ValueFeed Client::follow(const MirrorOptions& options) { return {state_->origin(), options}; }
 Mirror Client::mirror(const MirrorOptions& options) { return {state_->origin(), options}; }
 
-std::string Client::share_nodes(std::string_view theirs) {
-  return state_->origin().cluster->roster().share(theirs);
+void Client::disconnect() {
+  Shared& shared = *state_->shared;
+  if (!shared.owner.is_this()) return;
+  shared.pipeline.hang_up();
+  shared.replicas.hang_up();
+  shared.remote_waits.hang_up();
+  shared.cluster.drop_waiting_logins();
 }
 
 std::size_t Client::pending() const {

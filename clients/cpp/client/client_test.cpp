@@ -108,7 +108,7 @@ TEST(Witness, AsksNobodyAboutAShortSilence) {
   const std::vector servers{standby.server()};
   Witness witness(
       [](const std::string& server, Duration timeout) { return Connection(server, {}, timeout); });
-  witness.watch(Address::parse("127.0.0.1:1"), 1, "");
+  witness.watch(Address::parse("127.0.0.1:1"), 1, "one");
   const auto learns = [&](Duration silence, Duration within) {
     for (const Instant end = Clock::now() + within; Clock::now() < end; std::this_thread::sleep_for(1ms))
       if (witness.successor(silence, servers)) return true;

@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/interruptible.hpp"
 #include "client/callees.hpp"
 #include "client/search.hpp"
 
@@ -64,6 +65,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
       roster_->exchange_trail({primary == lost ? "" : primary, server});
       throw ConnectionLost(fmt::format("found no primary: {}", trouble));
     }
+    Interruptible::check();  // A try may fail with no wait.
     if (redirected || primary.empty() || primary == lost)
       std::this_thread::sleep_for(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause));
   }
@@ -129,7 +131,8 @@ bool Cluster::ask(Connection& connection, std::string& primary, bool& is_live) {
   const Identity& node = connection.identity();
   if (roster_->site() == Site::live) {
     is_live = node.site.is_live;
-    if (!is_live || (node.is_primary && !node.site.is_open)) return false;
+    // The primary of a new cluster has no id until its epoch is open.
+    if (!is_live || (node.is_primary && (!node.site.is_open || node.cluster.empty()))) return false;
   }
   roster_->on_nodes(node, connection.nodes());
   if (node.is_primary) {

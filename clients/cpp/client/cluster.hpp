@@ -8,7 +8,7 @@ namespace tidecast::client {
 
 // Connects to the nodes of a Roster, and tells that all it hears, so it outlives the nodes first named.
 //
-// One thread at a time may call connect_to_primary(), on_silence() and epoch(). Any may call the rest.
+// One thread at a time may call connect_to_primary() and the three that follow it. Any may call the rest.
 class Cluster {
  public:
   using Site = Roster::Site;
@@ -30,6 +30,7 @@ class Cluster {
   // Call while that primary is silent. Throws ConnectionLost once another node names its successor, which is
   // then tried first. Otherwise returns how soon to call again.
   Duration on_silence(Duration silence);
+  void dismiss_witness() { witness_.dismiss(); }
   // Of that primary.
   std::uint64_t epoch() const { return witness_.epoch(); }
 
@@ -41,6 +42,7 @@ class Cluster {
 
   // Whether a new connection to it may reach another node.
   bool has_choice(const std::string& server) { return dialer_.has_choice(server); }
+  void drop_waiting_logins() { dialer_.drop_waiting_logins(); }
 
   // Call before using a node's result. See Roster::bind().
   void bind(const Connection& connection) { roster_->bind(connection.server(), connection.identity()); }

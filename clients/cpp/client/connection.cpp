@@ -21,6 +21,11 @@ class Tag {
   std::array<char, 15> bytes_{"$8\r\n00000000\r\n"};
 };
 
+// It is empty while the node knows none.
+void require_address(std::string_view server) {
+  if (!server.empty() && !has_port(server)) malformed();
+}
+
 void reject_error(const Reply& reply) {
   if (!reply.is_error()) return;
   if (reply.is_farewell()) throw ConnectionLost(std::string(reply.text));
@@ -102,11 +107,7 @@ void Connection::require_quiet() {
 }
 
 void Connection::wait(int bell, Duration most) const {
-  const short events = has_output() ? POLLIN | POLLOUT : POLLIN;
-  std::array<pollfd, 2> watched{{{fd(), events, 0}, {bell, POLLIN, 0}}};
-  const timespec limit = to_timespec(most);
-  if (ppoll(watched.data(), watched.size(), &limit, nullptr) < 0 && errno != EINTR)
-    fail_errno("cannot wait for a connection");
+  await_events(fd(), has_output() ? POLLIN | POLLOUT : POLLIN, most, bell);
 }
 
 const Reply& Connection::call(Words command) {
@@ -143,6 +144,8 @@ Fields Connection::take_info(const Reply& reply) {
                .is_primary = info.text("role") == "primary",
                .is_serving = info.number("serving") != 0,
                .heard = Clock::now()};
+  require_address(identity_.primary);
+  if (identity_.is_primary && identity_.epoch == 0 && identity_.cluster.empty()) malformed();
   return info;
 }
 
@@ -150,7 +153,11 @@ std::vector<Fields> to_nodes(const Reply& reply) {
   std::vector<Fields> nodes;
   if (reply.type != Reply::Type::array) malformed();
   nodes.reserve(reply.items.size());
-  for (const auto& lines : reply.items) nodes.emplace_back(lines.value_or(""));
+  for (const auto& lines : reply.items) {
+    const Fields& node = nodes.emplace_back(lines.value_or(""));
+    if (node.text("node").empty()) malformed();
+    require_address(node.text("address"));
+  }
   return nodes;
 }
 

@@ -81,6 +81,11 @@ bool Dialer::has_choice(const std::string& server) {
   return answered_at_.contains(server);
 }
 
+void Dialer::drop_waiting_logins() {
+  const std::lock_guard lock(mutex_);
+  waiting_.clear();
+}
+
 Connection Dialer::log_in(const std::string& server, const Address& address, Duration timeout) {
   Connection connection = connect(server, address, timeout);
   if (access_.password.empty()) return connection;

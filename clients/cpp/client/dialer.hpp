@@ -22,6 +22,7 @@ class Dialer {
   Connection open(const std::string& server, Duration timeout, const MayUse& may_use = {});
   // Whether it has had to choose among that name's addresses.
   bool has_choice(const std::string& server);
+  void drop_waiting_logins();
 
  private:
   struct Login {

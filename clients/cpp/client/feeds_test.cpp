@@ -119,6 +119,19 @@ class FeedsTest : public testing::Test {
   }
 };
 
+TEST(Feeds, ANodeThatWasStillJoiningIsAskedAgainWhichClusterItIsOf) {
+  ScriptedNode node({}, "node:7\r\nserving:1\r\ncluster_id:000000000000b00c");
+  node.override_with([has_joined = false](const Reply& command) mutable -> std::optional<std::string> {
+    if (command.items[0] == "INFO" && !has_joined) return bulk(to_bytes("node:7\r\ncluster_id:"));
+    if (command.items[0] != "CHANGES") return std::nullopt;
+    has_joined = true;
+    return fmt::format("*3\r\n{}\r\n:10\r\n$0\r\n", bulk(to_bytes(cursor_at(10))));
+  });
+  Client client(options({node.server()}));
+  EXPECT_EQ(client.changes({}).cursor(), cursor_at(10));
+  EXPECT_EQ(client.sequence().book, 0xb00c);
+}
+
 TEST_F(FeedsTest, AMirrorStartsThoughEverySnapshotOutlastsTheLog) {
   on_export = [&] {
     const std::uint64_t began = last;

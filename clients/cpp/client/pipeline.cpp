@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include "base/interruptible.hpp"
+
 namespace tidecast::client {
 namespace {
 
@@ -48,6 +50,28 @@ void Pipeline::submit(const std::shared_ptr<Lane>& lane, const Write& write) {
     }
   };
   turns_.lead(lock, [] { return true; }, send);
+}
+
+bool Pipeline::has_room(const Lane& lane) {
+  const Lock lock(mutex_);
+  return idlers_ended_ == idlers_begun_ && window_.can_add(lane);
+}
+
+void Pipeline::make_room(const Lane& lane) {
+  Lock lock(mutex_);
+  make_room(lock, lane);
+}
+
+bool Pipeline::has_outcome(const Lane& lane) {
+  const Lock lock(mutex_);
+  return lane.has_outcome();
+}
+
+void Pipeline::hang_up() {
+  const Lock lock(mutex_);
+  if (turns_.has_leader()) return;
+  disconnect();
+  cluster_.dismiss_witness();
 }
 
 void Pipeline::flush() {
@@ -105,9 +129,13 @@ void Pipeline::forget(const Lane& lane) {
   });
 }
 
-void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
+void Pipeline::make_room(Lock& lock, const Lane& lane) {
   may_add_.wait(lock, [&, begun = idlers_begun_] { return idlers_ended_ >= begun || lost_since_; });
-  if (!window_.can_add(*lane)) await(lock, [&] { return window_.can_add(*lane); }, [&] { advance(lock); });
+  if (!window_.can_add(lane)) await(lock, [&] { return window_.can_add(lane); }, [&] { advance(lock); });
+}
+
+void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
+  make_room(lock, *lane);
   window_.add(lane, {write.words_, {write.encoded_.data(), write.size_}});
 }
 
@@ -153,7 +181,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
   if (!bell_) fail_errno("cannot make an eventfd");
 
   // Each call has the whole timeout, and no more, whichever thread does the searching.
-  const auto deadline = [&, start = Clock::now()] {
+  const auto deadline = [&, start = Interruptible::began()] {
     return std::max(start, lost_since_.value_or(Clock::now())) + timeout_;
   };
   const auto connect_and_step = [&] {
@@ -202,7 +230,7 @@ void Pipeline::ring() {
 }
 
 void Pipeline::require_unfenced() const {
-  if (!window_.fenced_by().empty()) throw Rejected(window_.fenced_by());
+  if (!window_.fenced_by().empty()) throw Fenced(window_.fenced_by());
 }
 
 void Pipeline::advance(Lock& lock, bool may_wait) {
@@ -289,17 +317,9 @@ void Pipeline::resume(Lock& lock) {
     claimant_.begin(Claimant::Errand::claim);
     finish_errand(lock);
   }
-  learn_id(lock);
   const std::uint64_t last_request = to_number(ask_primary(lock, {"LASTONCE", name_}));
   window_.resume(cluster_.roster().own(claimant_.claim()), last_request);
   lost_since_.reset();
-}
-
-// The primary of a new cluster has no id until its epoch is open, as it is once it has answered a claim.
-void Pipeline::learn_id(Lock& lock) {
-  if (!primary_->cluster_id().empty()) return;
-  primary_->take_info(ask_primary(lock, {"INFO"}));
-  cluster_.bind(*primary_);
 }
 
 void Pipeline::check_move(Lock& lock) {
@@ -336,7 +356,6 @@ void Pipeline::disconnect() {
 void Pipeline::finish_errand(Lock& lock) {
   for (int sends = 0; claimant_.errand() != Claimant::Errand::none; ++sends) {
     if (sends == kMostErrandSends) throw Unavailable("the primary keeps refusing this name's claim");
-    if (sends > 0) learn_id(lock);
     const Reply& reply = ask_primary(lock, claimant_.command(cluster_.roster()));
     const Claimant::Progress progress = claimant_.on_reply(reply);
     if (progress == Claimant::Progress::fenced) window_.fence(reply.text);

@@ -13,6 +13,12 @@
 
 namespace tidecast::client {
 
+// A call that needs the client's name, after another client has claimed that.
+class Fenced : public Rejected {
+ public:
+  using Rejected::Rejected;
+};
+
 // The writing half of a Client, which documents its calls. It moves the Window's writes over one connection
 // to the primary. Any thread may call it, with a Lane of its own.
 class Pipeline {
@@ -25,6 +31,11 @@ class Pipeline {
   void flush();
   Outcome next(Lane& lane);
   std::optional<Outcome> poll(Lane& lane);
+  bool has_room(const Lane& lane);
+  void make_room(const Lane& lane);
+  bool has_outcome(const Lane& lane);
+  // Closes the connection, unless a call is using it.
+  void hang_up();
 
   std::uint64_t last_request();
   std::optional<Outcome> last_outcome(const Lane& lane);
@@ -39,6 +50,7 @@ class Pipeline {
     std::uint64_t request = 0, decided_at = 0;
   };
 
+  void make_room(Lock& lock, const Lane& lane);
   void add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write);
   Outcome take(Lock& lock, Lane& lane);
   void flush(Lock& lock);
@@ -56,7 +68,6 @@ class Pipeline {
   void receive(std::size_t most, bool may_wait);
   Duration on_silence(Duration silence);
   void resume(Lock& lock);
-  void learn_id(Lock& lock);
   // Before anything is sent to a new primary.
   void check_move(Lock& lock);
   void disconnect();

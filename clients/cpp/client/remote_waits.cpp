@@ -22,6 +22,11 @@ Connection RemoteWaits::take_connection(Instant deadline) {
   return connection;
 }
 
+void RemoteWaits::hang_up() {
+  const std::lock_guard lock(mutex_);
+  idle_.clear();
+}
+
 bool RemoteWaits::wait(SequenceNumber sequence, Duration timeout) {
   if (sequence == 0) throw std::invalid_argument("wait_remote() needs the sequence number of a write");
   const Instant deadline = Clock::now() + timeout;

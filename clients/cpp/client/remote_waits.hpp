@@ -13,6 +13,8 @@ class RemoteWaits {
   RemoteWaits(Cluster& cluster, Duration silence) : cluster_(cluster), silence_(silence) {}
 
   bool wait(SequenceNumber sequence, Duration timeout);
+  // Closes the connections that no wait is using.
+  void hang_up();
 
  private:
   Connection take_connection(Instant deadline);

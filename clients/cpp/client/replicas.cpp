@@ -49,6 +49,7 @@ class Forbidden : public Rejected {
 Reading to_refusal(const Reply& reply, std::string& reason) {
   if (reply.is_error("BEHIND")) return {.refusal = Refusal::behind, .reason = "behind"};
   if (reply.is_error("STALE")) {
+    if (reply.word(1).empty()) return {.refusal = Refusal::stale, .reason = "stale"};
     reason = reply.word(1);
     return {.refusal = Refusal::stale, .reason = reason, .age_us = parse_number(reply.word(2))};
   }
@@ -193,6 +194,11 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
   }
   page.values = {values, count};
   return {page, keys, cursor};
+}
+
+void Replicas::hang_up() {
+  const std::lock_guard lock(mutex_);
+  for (Node& node : nodes_) node.idle.clear();
 }
 
 // What one read has met so far.

@@ -42,6 +42,8 @@ class Replicas {
   Listing list(Scratch& scratch, Least least, std::string_view prefix, ListCursor cursor);
   GroupPage find(Scratch& scratch, Least least, std::string_view pattern, Reader::Keys parts,
                  std::string_view cursor);
+  // Closes the connections that no read is using.
+  void hang_up();
 
  private:
   struct Node {

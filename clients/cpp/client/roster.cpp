@@ -1,7 +1,6 @@
 #include "client/roster.hpp"
 
 #include <algorithm>
-#include <sstream>
 #include <utility>
 
 #include "base/types.hpp"
@@ -40,9 +39,9 @@ std::vector<std::string> Roster::servers() const {
 
 void Roster::bind(const std::string& server, const Identity& node) {
   const std::lock_guard lock(mutex_);
+  if (node.cluster.empty()) throw ConnectionLost(server + " has not said which cluster it is of");
   if (node.cluster == id_) return book_.empty() ? adopt(node) : void();
   check(server, node);
-  if (node.cluster.empty()) throw ConnectionLost(server + " has not said which cluster it is of");
   if (site_ == Site::live && !node.site.is_live) throw ConnectionLost(server + " is not at the live site");
   adopt(node);
 }
@@ -75,21 +74,15 @@ std::string Roster::book() const {
   return book_;
 }
 
-std::string Roster::share(std::string_view theirs) {
-  const Fields fields(theirs);
-  const Identity other{.cluster = std::string(fields.text("cluster_id")),
-                       .site = {std::string(fields.text("book_id")), fields.number("site_moves")}};
-  std::istringstream voters{std::string(fields.text("voters"))};
-  for (std::string voter; voters >> voter;) learn_voter(voter, other.cluster);
-
-  const std::lock_guard lock(mutex_);
-  if (!other.cluster.empty() && (id_.empty() || follows(other))) adopt(other);
-  std::string ours =
-      fmt::format("cluster_id:{}\r\nbook_id:{}\r\nsite_moves:{}\r\nvoters:", id_, book_, moves_);
-  for (const Node& node : nodes_) {
-    if (node.is_voter && node.cluster == id_) ours += node.address.to_string() + " ";
+void Roster::stay_with(const Roster& other) {
+  const std::scoped_lock locks(mutex_, other.mutex_);
+  require(id_.empty(), "only a new client takes on a cluster");
+  if (other.id_.empty()) return;
+  adopt({.cluster = other.id_, .site = {other.book_, other.moves_}});
+  for (const Node& node : other.nodes_) {
+    if (node.is_voter && node.cluster == id_) add_voter(node.server, node.address, id_);
   }
-  return ours;
+  on_change();
 }
 
 // A name may move, or have several addresses. The voter that it led to before then needs an entry of its own.

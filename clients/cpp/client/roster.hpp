@@ -53,11 +53,13 @@ class Roster {
   std::uint64_t version() const { return version_; }
   bool has_two_sites() const { return has_two_sites_; }
 
-  // The check that every result must pass. From the first call on, it throws ConnectionLost for a node of
-  // another cluster, unless that has become the live site of the same book.
+  // The check that every result must pass. It throws ConnectionLost for a node that has not said its cluster.
+  // From the first call on, so it does for another cluster, unless that is now the same book's live site.
   void bind(const std::string& server, const Identity& node);
   // Binds it before any node has answered.
   void stay_with(const std::string& cluster);
+  // The same, for the cluster that `other` is bound to. It learns those voters too.
+  void stay_with(const Roster& other);
   bool is_bound_to(const std::string& cluster) const;
   // Whether `server` should lead to that node. It is no Stranger, and a command does not change sites midway.
   bool may_use(const std::string& server, const Identity& node) const;
@@ -68,8 +70,6 @@ class Roster {
   std::uint64_t book_id() const { return book_id_; }
   // For sending a number that this cluster gave. It has its book only if it needs that.
   SequenceNumber own(std::uint64_t number) const { return {number, needs_book(number) ? book_id() : 0}; }
-  // Takes on the binding and the voters of another roster's text, and returns its own.
-  std::string share(std::string_view theirs);
 
   void on_open(const std::string& server, const Address& address);
   // Throws Stranger.

@@ -24,7 +24,7 @@ class ScriptedNode {
                         std::string_view address = "127.0.0.1:0")
       : listener_(listen_on(Address::parse(address))),
         answers_(std::move(answers)),
-        info_(std::move(info)),
+        info_(info.find("cluster_id:") == info.npos ? info + "\r\ncluster_id:one" : std::move(info)),
         thread_([this] {
           std::vector<std::jthread> servers;
           while (Fd socket{accept(listener_.get(), nullptr, nullptr)})

@@ -41,6 +41,7 @@ Answer::Answer(const Reply& reply) {
     if (!reply.word(3).empty() && !reply.word(3).starts_with('(')) decided_at = parse_number(reply.word(3));
     if (decided_at > kMaxSequence) malformed();
   } else {
+    if (reply.word(0).empty()) malformed();
     outcome = {.status = Status::rejected, .reason = std::string(reply.text)};
     if (reply.is_error("FULL")) outcome.status = Status::full;
     if (reply.is_error("OUTOFORDER")) outcome.status = Status::skipped;

@@ -1,6 +1,7 @@
 package tidecast;
 
 import com.sun.jna.Memory;
+import com.sun.jna.Pointer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Writes that are never applied twice, and reads that never go back in time without a `discarded` refusal first.
@@ -35,16 +37,7 @@ public final class Client extends Session {
   }
 
   public Client(Options options) {
-    super(
-        Library.tidecast_client_open2(
-            Library.terminated(String.join(",", options.servers())),
-            Library.terminated(options.name()),
-            Library.terminated(options.user()),
-            Library.terminated(options.password()),
-            Library.terminated(options.tlsCa()),
-            millis(options.timeout()),
-            0,
-            millis(options.readTimeout())));
+    super(open(options));
   }
 
   /** Submits, and waits for the outcome. No other write may be pending. */
@@ -106,18 +99,19 @@ public final class Client extends Session {
   /** Waits until the second site has synced that write. False at the timeout. */
   public boolean waitRemote(SequenceNumber sequence, Duration timeout) {
     long most = TimeUnit.MILLISECONDS.convert(timeout);
-    return call(session -> Library.number(
-        Library.tidecast_client_wait_remote2(session, sequence.value(), sequence.book(), most))) != 0;
+    return call(session -> Library.number(Library.tidecast_client_wait_remote(session, sequence.toC(), most))) != 0;
   }
 
   /** The highest sequence number seen, by any thread. */
   public long sequence() {
-    return call(Library::tidecast_client_sequence);
+    return number().value();
   }
 
   /** The same with its book. Pass it to a Reader's readAfter. */
   public SequenceNumber number() {
-    return new SequenceNumber(sequence(), call(Library::tidecast_client_book));
+    long[] number = new long[2];
+    call(session -> Library.number(Library.tidecast_client_sequence(session, number)));
+    return new SequenceNumber(number[0], number[1]);
   }
 
   @Override
@@ -137,19 +131,13 @@ public final class Client extends Session {
 
   /** The acknowledged writes to those prefixes, or with none to every key. A null cursor means from now. */
   public Feed<Change> changes(List<String> prefixes, String cursor) {
-    try (Memory array = Library.utf8Array(prefixes)) {
-      return call(session -> new Feed<>(
-          Library.tidecast_client_changes(session, array, prefixes.size(), Library.terminated(cursor)), Change::from));
-    }
+    Mirror.Options options = new Mirror.Options(prefixes).withCursor(cursor);
+    return new Feed<>(open(options, Library::tidecast_client_changes), Change::from);
   }
 
   /** The same writes, as each key's whole value before and after. It waits for a snapshot or the file to load. */
   public ValueFeed follow(Mirror.Options options) {
-    try (Memory array = Library.utf8Array(options.prefixes())) {
-      return call(session -> new ValueFeed(Library.tidecast_client_follow(
-          session, array, options.prefixes().size(), Library.terminated(options.file()),
-          Library.terminated(options.cursor()), bound(options.staleness()))));
-    }
+    return new ValueFeed(open(options, Library::tidecast_client_follow));
   }
 
   /** A mirror for checks, which threads of its own keep current and save. */
@@ -157,10 +145,7 @@ public final class Client extends Session {
     if (options.cursor() != null) {
       throw new IllegalArgumentException("only follow() takes a cursor");
     }
-    try (Memory array = Library.utf8Array(options.prefixes())) {
-      return call(session -> new Mirror(Library.tidecast_client_mirror(
-          session, array, options.prefixes().size(), Library.terminated(options.file()), bound(options.staleness()))));
-    }
+    return new Mirror(open(options, Library::tidecast_client_mirror));
   }
 
   /** Waits for the calls that are running. Later ones throw IllegalStateException. */
@@ -170,6 +155,32 @@ public final class Client extends Session {
     List<Session> open = List.copyOf(sessions.values());
     sessions.clear();
     open.forEach(Session::close);
+  }
+
+  private static long open(Options options) {
+    try (Memory struct = Library.options(
+        Library.terminated(String.join(",", options.servers())),
+        Library.terminated(options.name()),
+        Library.terminated(options.user()),
+        Library.terminated(options.password()),
+        Library.terminated(options.tlsCa()),
+        millis(options.timeout()),
+        null,
+        millis(options.readTimeout()))) {
+      return Library.address(Library.tidecast_client_open(struct));
+    }
+  }
+
+  private long open(Mirror.Options options, ToLongBiFunction<Long, Pointer> open) {
+    try (Memory prefixes = Library.utf8Array(options.prefixes());
+        Memory struct = Library.options(
+            Pointer.nativeValue(prefixes),
+            (long) options.prefixes().size(),
+            Library.terminated(options.cursor()),
+            Library.terminated(options.file()),
+            bound(options.staleness()))) {
+      return call(session -> Library.address(open.applyAsLong(session, struct)));
+    }
   }
 
   private <T> T call(LongFunction<T> call) {

@@ -1,7 +1,6 @@
 package tidecast;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -9,14 +8,13 @@ import java.util.Arrays;
  * for the next page, on any node, and is null after the last.
  */
 public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
-  private static final int MOST_KEY_BYTES = 1024;
-
   public boolean isServed() {
     return reading.isServed();
   }
 
-  /** The values of {@code pairs} are keys and values in turn. A refusal keeps the cursor that was passed. */
-  static GroupPage from(Reading pairs, byte[] passed) {
+  /** The values in the copy are keys and values in turn. A refusal keeps the cursor that was passed. */
+  static GroupPage from(ByteBuffer copy, byte[] passed) {
+    Reading pairs = Reading.from(copy);
     byte[][] keys = new byte[pairs.values().length / 2][];
     if (!pairs.isServed()) {
       return new GroupPage(keys, pairs, passed);
@@ -25,12 +23,7 @@ public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
     Arrays.setAll(keys, at -> pairs.values()[2 * at]);
     Arrays.setAll(values, at -> pairs.values()[2 * at + 1]);
     Reading reading = new Reading(pairs.refusal(), pairs.reason(), pairs.sequence(), null, values, pairs.book());
-    byte[] next = pairs.cursor() == null ? null : cursorAt(keys[keys.length - 1], pairs.number());
-    return new GroupPage(keys, reading, next);
-  }
-
-  private static byte[] cursorAt(byte[] key, SequenceNumber page) {
-    return ByteBuffer.allocate(MOST_KEY_BYTES + 3 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN)
-        .put(key).position(MOST_KEY_BYTES).putLong(key.length).putLong(page.value()).putLong(page.book()).array();
+    byte[] next = Reading.bytes(copy);
+    return new GroupPage(keys, reading, next.length == 0 ? null : next);
   }
 }

@@ -4,12 +4,13 @@ import com.sun.jna.Memory;
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
 /** The calls of tidecast.h. Handles and results are addresses. */
 final class Library {
   static {
-    Native.register("tidecast_c");
+    Native.register("libtidecast_c.so.1");
   }
 
   private Library() {}
@@ -24,10 +25,10 @@ final class Library {
   static native long tidecast_reader_open(byte[] table);
   static native void tidecast_reader_close(long reader);
   static native void tidecast_reader_set_patience(long reader, long microseconds);
-  static native long tidecast_reader_read2(long reader, long after, long book, long ranges, long count);
-  static native long tidecast_reader_find2(
-      long reader, long after, long book, byte[] pattern, long parts, long count, byte[] from, long fromSize);
-  static native long tidecast_reader_list2(long reader, byte[] prefix, long size, long cursor, long seal);
+  static native long tidecast_reader_read(long reader, long after, long ranges, long count);
+  static native long tidecast_reader_find(
+      long reader, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
+  static native long tidecast_reader_list(long reader, byte[] prefix, long size, long[] cursor);
   static native int tidecast_reader_wait(
       long reader, Pointer keys, Pointer values, long count, long timeoutUs, long[] reading);
 
@@ -36,11 +37,9 @@ final class Library {
   static native void tidecast_write_clear(long write);
   static native int tidecast_write_clause(
       long write, int verb, byte[] key, long keySize, int offset, long number, byte[] bytes, long size);
-  static native int tidecast_write_unchanged2(long write, byte[] key, long keySize, long sequence, long book);
+  static native int tidecast_write_unchanged(long write, byte[] key, long keySize, long[] sequence);
 
-  static native long tidecast_client_open2(
-      byte[] servers, byte[] name, byte[] user, byte[] password, byte[] tlsCa, long timeoutMs, long silenceMs,
-      long readTimeoutMs);
+  static native long tidecast_client_open(Pointer options);
   static native long tidecast_client_session(long client);
   static native void tidecast_client_close(long client);
   static native long tidecast_client_write(long client, long write);
@@ -52,27 +51,25 @@ final class Library {
   static native long tidecast_client_last_request(long client);
   static native long tidecast_client_last_outcome(long client);
   static native int tidecast_client_forget(long client);
-  static native int tidecast_client_wait_remote2(long client, long sequence, long book, long milliseconds);
-  static native long tidecast_client_read2(long client, long after, long book, long ranges, long count);
-  static native long tidecast_client_find2(
-      long client, long after, long book, byte[] pattern, long parts, long count, byte[] from, long fromSize);
-  static native long tidecast_client_list2(long client, byte[] prefix, long size, long cursor, long seal);
-  static native long tidecast_client_sequence(long client);
-  static native long tidecast_client_book(long client);
+  static native int tidecast_client_wait_remote(long client, long[] sequence, long milliseconds);
+  static native long tidecast_client_read(long client, long after, long ranges, long count);
+  static native long tidecast_client_find(
+      long client, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
+  static native long tidecast_client_list(long client, byte[] prefix, long size, long[] cursor);
+  static native int tidecast_client_sequence(long client, long[] sequence);
 
-  static native long tidecast_client_changes(long client, Pointer prefixes, long count, byte[] cursor);
-  static native long tidecast_client_follow(
-      long client, Pointer prefixes, long count, byte[] file, byte[] cursor, long stalenessMs);
-  static native long tidecast_client_mirror(long client, Pointer prefixes, long count, byte[] file, long stalenessMs);
+  static native long tidecast_client_changes(long client, Pointer options);
+  static native long tidecast_client_follow(long client, Pointer options);
+  static native long tidecast_client_mirror(long client, Pointer options);
   static native void tidecast_feed_close(long feed);
   static native long tidecast_feed_copy(long feed, long taken, long timeoutUs, long to, long room);
   static native long tidecast_feed_cursor(long feed);
-  static native long tidecast_feed_contents(long feed, long page);
+  static native long tidecast_feed_contents(long feed, long[] cursor);
   static native long tidecast_feed_mirror(long feed);
   static native long tidecast_mirror_session(long mirror);
   static native void tidecast_mirror_close(long mirror);
-  static native long tidecast_mirror_read2(long mirror, long after, long book, long ranges, long count);
-  static native long tidecast_mirror_list2(long mirror, byte[] prefix, long size, long cursor, long seal);
+  static native long tidecast_mirror_read(long mirror, long after, long ranges, long count);
+  static native long tidecast_mirror_list(long mirror, byte[] prefix, long size, long[] cursor);
   static native int tidecast_mirror_save(long mirror);
   static native long tidecast_mirror_trouble(long mirror);
 
@@ -128,6 +125,24 @@ final class Library {
         memory.write(at, item, 0, item.length);
         at += item.length;
       }
+    }
+    return memory;
+  }
+
+  /** A struct of options. Each field is a Long, terminated text, or null. The caller closes it. */
+  static Memory options(Object... fields) {
+    long at = Long.BYTES * (1L + fields.length);
+    long texts = Arrays.stream(fields).mapToLong(field -> field instanceof byte[] text ? text.length : 0).sum();
+    Memory memory = new Memory(at + texts);
+    memory.setLong(0, at);
+    for (int index = 0; index < fields.length; index++) {
+      long word = fields[index] instanceof Long number ? number : 0;
+      if (fields[index] instanceof byte[] text) {
+        word = Pointer.nativeValue(memory) + at;
+        memory.write(at, text, 0, text.length);
+        at += text.length;
+      }
+      memory.setLong(Long.BYTES * (1L + index), word);
     }
     return memory;
   }

@@ -52,13 +52,13 @@ public final class Mirror extends Source {
   }
 
   @Override
-  long read(SequenceNumber after, long ranges, int count) {
-    return Library.tidecast_mirror_read2(address(), after.value(), after.book(), ranges, count);
+  long read(long after, long ranges, int count) {
+    return Library.tidecast_mirror_read(address(), after, ranges, count);
   }
 
   @Override
-  long list(byte[] prefix, int size, ListCursor cursor) {
-    return Library.tidecast_mirror_list2(address(), prefix, size, cursor.place(), cursor.seal());
+  long list(byte[] prefix, int size, long[] cursor) {
+    return Library.tidecast_mirror_list(address(), prefix, size, cursor);
   }
 
   @Override

@@ -12,7 +12,7 @@ public abstract class NodeSource extends Source {
     super(result);
   }
 
-  abstract long find(SequenceNumber after, byte[] pattern, long parts, int count, byte[] from);
+  abstract long find(long after, byte[] pattern, long parts, int count, byte[] from);
 
   /** The first page of the keys that match a node's pattern, such as "pos:?:*", with these in place of each ?. */
   public GroupPage find(String pattern, String... parts) {
@@ -26,14 +26,15 @@ public abstract class NodeSource extends Source {
 
   /** The page that follows {@code cursor}, or the first if that is null, from state no older than {@code after}. */
   public synchronized GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, SequenceNumber after) {
-    int partAt = parts.size() * PART_BYTES;
+    int partAt = NUMBER_BYTES + parts.size() * PART_BYTES;
     Room room = room(partAt + parts.stream().mapToLong(part -> part.length).sum());
-    ByteBuffer buffer = room.buffer().clear();
+    ByteBuffer buffer = room.buffer().clear().putLong(after.value()).putLong(after.book());
     for (byte[] part : parts) {
       buffer.putLong(room.address() + partAt).putLong(part.length).put(partAt, part);
       partAt += part.length;
     }
     byte[] from = cursor == null ? new byte[0] : cursor;
-    return GroupPage.from(copy(find(after, Library.terminated(pattern), room.address(), parts.size(), from)), cursor);
+    long page = find(room.address(), Library.terminated(pattern), room.address() + NUMBER_BYTES, parts.size(), from);
+    return GroupPage.from(flatten(page), cursor);
   }
 }

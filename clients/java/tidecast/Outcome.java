@@ -25,7 +25,7 @@ public record Outcome(Status status, int clause, long request, long sequence, St
     if (status == STATUSES.length) {
       return null;
     }
-    String reason = Library.text(fields[3], fields[4]);
-    return new Outcome(STATUSES[status], (int) (fields[0] >>> 32), fields[1], fields[2], reason, fields[5]);
+    String reason = Library.text(fields[4], fields[5]);
+    return new Outcome(STATUSES[status], (int) (fields[0] >>> 32), fields[1], fields[2], reason, fields[3]);
   }
 }

@@ -53,19 +53,18 @@ public final class Reader extends NodeSource {
   }
 
   @Override
-  long read(SequenceNumber after, long ranges, int count) {
-    return Library.tidecast_reader_read2(address(), after.value(), after.book(), ranges, count);
+  long read(long after, long ranges, int count) {
+    return Library.tidecast_reader_read(address(), after, ranges, count);
   }
 
   @Override
-  long list(byte[] prefix, int size, ListCursor cursor) {
-    return Library.tidecast_reader_list2(address(), prefix, size, cursor.place(), cursor.seal());
+  long list(byte[] prefix, int size, long[] cursor) {
+    return Library.tidecast_reader_list(address(), prefix, size, cursor);
   }
 
   @Override
-  long find(SequenceNumber after, byte[] pattern, long parts, int count, byte[] from) {
-    return Library.tidecast_reader_find2(
-        address(), after.value(), after.book(), pattern, parts, count, from, from.length);
+  long find(long after, byte[] pattern, long parts, int count, byte[] from) {
+    return Library.tidecast_reader_find(address(), after, pattern, parts, count, from, from.length);
   }
 
   @Override

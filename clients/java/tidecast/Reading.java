@@ -40,23 +40,23 @@ public record Reading(Refusal refusal, String reason, long sequence, ListCursor 
     return number[0];
   }
 
-  /** Reads what tidecast_reading_copy wrote. */
+  /** Reads what tidecast_reading_copy wrote, up to its `next`. */
   static Reading from(ByteBuffer copy) {
     Refusal refusal = REFUSALS[(int) copy.getLong()];
     long sequence = copy.getLong();
+    long book = copy.getLong();
     long place = copy.getLong();
+    long seal = copy.getLong();
     byte[][] values = new byte[(int) copy.getLong()][];
     byte[] word = bytes(copy);
     for (int i = 0; i < values.length; i++) {
       values[i] = bytes(copy);
     }
     String reason = word == null ? "" : new String(word, StandardCharsets.UTF_8);
-    long book = copy.getLong();
-    ListCursor cursor = place == 0 ? null : new ListCursor(place, copy.getLong());
-    return new Reading(refusal, reason, sequence, cursor, values, book);
+    return new Reading(refusal, reason, sequence, place == 0 ? null : new ListCursor(place, seal), values, book);
   }
 
-  private static byte[] bytes(ByteBuffer copy) {
+  static byte[] bytes(ByteBuffer copy) {
     return Room.take(copy, (int) copy.getLong());
   }
 }

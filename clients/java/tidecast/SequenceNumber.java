@@ -15,6 +15,11 @@ public record SequenceNumber(long value, long book) {
     return new SequenceNumber(Long.parseLong(text.substring(colon + 1)), book);
   }
 
+  /** A tidecast_number. */
+  long[] toC() {
+    return new long[] {value, book};
+  }
+
   /** book:number, as RESP takes it. */
   @Override
   public String toString() {

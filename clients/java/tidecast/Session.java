@@ -7,19 +7,18 @@ class Session extends NodeSource {
   }
 
   @Override
-  long read(SequenceNumber after, long ranges, int count) {
-    return Library.tidecast_client_read2(address(), after.value(), after.book(), ranges, count);
+  long read(long after, long ranges, int count) {
+    return Library.tidecast_client_read(address(), after, ranges, count);
   }
 
   @Override
-  long list(byte[] prefix, int size, ListCursor cursor) {
-    return Library.tidecast_client_list2(address(), prefix, size, cursor.place(), cursor.seal());
+  long list(byte[] prefix, int size, long[] cursor) {
+    return Library.tidecast_client_list(address(), prefix, size, cursor);
   }
 
   @Override
-  long find(SequenceNumber after, byte[] pattern, long parts, int count, byte[] from) {
-    return Library.tidecast_client_find2(
-        address(), after.value(), after.book(), pattern, parts, count, from, from.length);
+  long find(long after, byte[] pattern, long parts, int count, byte[] from) {
+    return Library.tidecast_client_find(address(), after, pattern, parts, count, from, from.length);
   }
 
   @Override

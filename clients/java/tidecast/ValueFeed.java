@@ -24,7 +24,7 @@ public final class ValueFeed extends Feed<Update> {
     long next = 0;
     long sequence = 0;
     do {
-      Reading page = mirror.copy(Library.tidecast_feed_contents(address(), next));
+      Reading page = mirror.copy(Library.tidecast_feed_contents(address(), new long[] {next, 0}));
       if (next != 0 && page.sequence() != sequence) {
         throw new IllegalStateException("the feed has moved on");
       }

@@ -7,7 +7,7 @@ import java.util.Objects;
 /** Clauses that run in order, all or none. Keys are sent as UTF-8. Close it, or clear it and use it again. */
 public final class Write extends Handle {
   private enum Verb {
-    PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, UNCHANGED, ABSENT, AT_MOST_KEY, AT_LEAST_KEY,
+    PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, ABSENT, AT_MOST_KEY, AT_LEAST_KEY,
     PUT_INT, DEFAULT_INT, PATCH_INT
   }
 
@@ -81,7 +81,7 @@ public final class Write extends Handle {
 
   public synchronized Write unchanged(String key, SequenceNumber sequence) {
     byte[] name = Library.utf8(key);
-    Library.number(Library.tidecast_write_unchanged2(address(), name, name.length, sequence.value(), sequence.book()));
+    Library.number(Library.tidecast_write_unchanged(address(), name, name.length, sequence.toC()));
     return this;
   }
 

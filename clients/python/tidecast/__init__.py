@@ -1,16 +1,19 @@
-"""A client for Tidecast.
+"""A client for Tidecast, and a binding of its C++ library.
 
 Its writes are never applied twice, and its reads never go back in time without a `discarded` refusal first.
 """
+from . import _core
+from ._core import Write
 from .client import Client
 from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, Refused, Unavailable
-from .feed import Change, ChangeEvent, ChangeFeed, Kind, Mirror, Update, UpdateEvent, ValueFeed
-from .local import Reader
-from .replicas import GroupPage, Reading
-from .sequences import SequenceNumber
-from .write import Outcome, Status, Write, encode_int64, int64_at
+from .feed import ChangeFeed, ValueFeed
+from .results import (Change, ChangeEvent, GroupPage, Kind, Outcome, Reading, SequenceNumber, Status, Update,
+                      UpdateEvent, encode_int64, int64_at)
+from .sources import Mirror, Reader
 
 __all__ = ["Change", "ChangeEvent", "ChangeFeed", "Client", "Discarded", "Error", "FeedBroken", "Fenced",
            "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome", "Reader", "Reading", "Refused",
            "SequenceNumber", "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write",
            "encode_int64", "int64_at"]
+
+_core.adopt(globals())

@@ -1,4 +1,4 @@
-from .write import Outcome
+from .results import Outcome
 
 
 class Error(Exception):
@@ -16,24 +16,26 @@ class Discarded(Error):
     """
 
 
-class NotApplied(Error):
-    """A write changed nothing."""
+class _WriteError(Error):
+    """It has no __init__(), in which a signal handler could raise, and so lose the outcome."""
 
-    def __init__(self, outcome: Outcome) -> None:
-        super().__init__(outcome)
-        self.outcome = outcome
+    args: tuple[Outcome]
+
+    @property
+    def outcome(self) -> Outcome:
+        return self.args[0]
+
+
+class NotApplied(_WriteError):
+    """A write changed nothing."""
 
 
 class Fenced(NotApplied):
     """Another client has claimed this name. This client can never write again."""
 
 
-class InDoubt(Error):
+class InDoubt(_WriteError):
     """A write was refused, but a copy sent on a lost connection may be applied, or may have been."""
-
-    def __init__(self, outcome: Outcome) -> None:
-        super().__init__(outcome)
-        self.outcome = outcome
 
 
 class Refused(Error):

@@ -45,15 +45,14 @@ client::Cluster find_cluster(const ImportOptions& options) {
 }
 
 Client client_for(const client::Cluster& cluster, const ImportOptions& options, std::uint32_t run) {
-  Client client({.servers = cluster.servers(),
+  return Client({.servers = cluster.servers(),
                  .name = name_of(run),
                  .user = options.access.user,
                  .password = options.access.password,
                  .tls_ca = options.access.tls_ca,
                  .timeout = kTimeout,
-                 .patience = 100ms});
-  client.share_nodes(cluster.roster().share({}));
-  return client;
+                 .patience = 100ms},
+                cluster.roster());
 }
 
 void require_applied(const Outcome& outcome) {

@@ -3,7 +3,8 @@
 #include <assert.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 static tidecast_client* client;
 static tidecast_reader* reader;
@@ -12,20 +13,22 @@ static tidecast_mirror* mirror;
 /* Returns 0 if the read is worth another try. */
 static int print(const tidecast_reading* reading) {
   if (reading->refusal == TIDECAST_STALE || reading->refusal == TIDECAST_BEHIND) return 0;
-  if (reading->refusal == TIDECAST_SERVED && reading->book == tidecast_client_book(client)) puts("served");
+  tidecast_number highest;
+  tidecast_client_sequence(client, &highest);
+  if (reading->refusal == TIDECAST_SERVED && reading->sequence.book == highest.book) puts("served");
   printf("%.*s\n", (int)reading->reason.size, reading->reason.data);
   return 1;
 }
 
-static void offer(uint64_t number, uint64_t book) {
+static void offer(tidecast_number number) {
   const tidecast_bytes part = {"x", 1};
-  while (!print(tidecast_client_read2(client, number, book, NULL, 0))) continue;
-  while (!print(tidecast_reader_read2(reader, number, book, NULL, 0))) continue;
-  while (!print(tidecast_mirror_read2(mirror, number, book, NULL, 0))) continue;
-  while (!print(tidecast_client_find2(client, number, book, "pos:*:?", &part, 1, NULL, 0))) continue;
-  while (!print(tidecast_reader_find2(reader, number, book, "pos:*:?", &part, 1, NULL, 0))) continue;
+  while (!print(tidecast_client_read(client, &number, NULL, 0))) continue;
+  while (!print(tidecast_reader_read(reader, &number, NULL, 0))) continue;
+  while (!print(tidecast_mirror_read(mirror, &number, NULL, 0))) continue;
+  while (!print(tidecast_client_find(client, &number, "pos:*:?", &part, 1, NULL, 0))) continue;
+  while (!print(tidecast_reader_find(reader, &number, "pos:*:?", &part, 1, NULL, 0))) continue;
   tidecast_write* write = tidecast_write_new();
-  tidecast_write_unchanged2(write, "old", 3, number, book);
+  tidecast_write_unchanged(write, "old", 3, &number);
   const tidecast_outcome* outcome = tidecast_client_write(client, write);
   if (outcome->status == TIDECAST_APPLIED) puts("served");
   if (outcome->status == TIDECAST_GUARD_FAILED) puts("discarded");
@@ -35,21 +38,21 @@ static void offer(uint64_t number, uint64_t book) {
 
 int main(int argc, char** argv) {
   assert(argc == 4);
-  client = tidecast_client_open2(argv[1], "c", NULL, NULL, NULL, 60000, 0, 30000);
+  client = OPEN_CLIENT(.servers = argv[1], .name = "c", .timeout_ms = 60000, .read_timeout_ms = 30000);
   reader = tidecast_reader_open(argv[2]);
   tidecast_reader_set_patience(reader, 30000000);
-  mirror = tidecast_client_mirror(client, NULL, 0, NULL, 30000);
-  tidecast_feed* feed = tidecast_client_changes(client, NULL, 0, NULL);
+  mirror = tidecast_client_mirror(client, FEED(.staleness_ms = 30000));
+  tidecast_feed* feed = tidecast_client_changes(client, NULL);
 
   tidecast_write* write = tidecast_write_new();
   tidecast_write_clause(write, TIDECAST_PUT, "k", 1, 0, 0, "v", 1);
   const tidecast_outcome own = *tidecast_client_write(client, write);
   const tidecast_event* event = NULL;
   tidecast_feed_next(feed, TIDECAST_FOREVER, &event);
-  assert(event && event->book == own.book);
+  assert(event && event->sequence.book == own.sequence.book);
 
-  offer(own.sequence, own.book);
-  offer(strtoull(argv[3] + 17, NULL, 10), strtoull(argv[3], NULL, 16));
-  offer(own.sequence, 0);
+  offer(own.sequence);
+  offer((tidecast_number){strtoull(argv[3] + 17, NULL, 10), strtoull(argv[3], NULL, 16)});
+  offer((tidecast_number){own.sequence.value, 0});
   tidecast_mirror_close(mirror);
 }

@@ -2,7 +2,8 @@
  * fate. */
 #include <stdio.h>
 #include <stdlib.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 static void print(const tidecast_reading* page) {
   if (page->refusal == TIDECAST_SERVED) puts("served");
@@ -12,15 +13,15 @@ static void print(const tidecast_reading* page) {
 
 int main(int argc, char** argv) {
   if (argc != 5) return 2;
-  const uint64_t cursor = strtoull(argv[3], NULL, 10), seal = strtoull(argv[4], NULL, 10);
-  tidecast_client* client = tidecast_client_open(argv[1], "c", NULL, NULL, NULL, 0, 0);
+  const tidecast_cursor cursor = {strtoull(argv[3], NULL, 10), strtoull(argv[4], NULL, 10)};
+  tidecast_client* client = OPEN_CLIENT(.servers = argv[1], .name = "c");
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   tidecast_reader_set_patience(reader, 10000000);
   const tidecast_reading* page = NULL;
-  do page = tidecast_client_list2(client, "position:", 9, cursor, seal);
+  do page = tidecast_client_list(client, "position:", 9, &cursor);
   while (page->refusal == TIDECAST_STALE);
   print(page);
-  print(tidecast_reader_list2(reader, "position:", 9, cursor, seal));
+  print(tidecast_reader_list(reader, "position:", 9, &cursor));
   tidecast_reader_close(reader);
   tidecast_client_close(client);
 }

@@ -3,7 +3,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 enum { kThreads = 16 };
 static tidecast_client* client;
@@ -11,14 +12,14 @@ static tidecast_client* client;
 static void* read_key(void* key) {
   const tidecast_range range = {{key, strlen(key)}, 0, TIDECAST_WHOLE};
   const tidecast_reading* reading = NULL;
-  do reading = tidecast_client_read(client, 0, &range, 1);
+  do reading = tidecast_client_read(client, NULL, &range, 1);
   while (reading->refusal == TIDECAST_STALE);
   return (void*)reading;
 }
 
 int main(int argc, char** argv) {
   if (argc != 2) return 2;
-  client = tidecast_client_open(argv[1], NULL, NULL, NULL, NULL, 0, 0);
+  client = OPEN_CLIENT(.servers = argv[1]);
   void* results[kThreads];
   for (int at = 0; at < kThreads; ++at) {
     char key[] = {(char)('a' + at), 0};

@@ -3,13 +3,14 @@
 #include <assert.h>
 #include <stdio.h>
 #include <string.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 static const tidecast_reading* find(tidecast_client* client, tidecast_reader* reader, const char* pattern,
                                     tidecast_bytes from) {
   const tidecast_bytes part = {"x", 1};
-  return client ? tidecast_client_find(client, 0, pattern, &part, 1, from.data, from.size)
-                : tidecast_reader_find(reader, 0, pattern, &part, 1, from.data, from.size);
+  return client ? tidecast_client_find(client, NULL, pattern, &part, 1, from.data, from.size)
+                : tidecast_reader_find(reader, NULL, pattern, &part, 1, from.data, from.size);
 }
 
 static void report(tidecast_client* client, tidecast_reader* reader) {
@@ -28,7 +29,7 @@ static void report(tidecast_client* client, tidecast_reader* reader) {
     }
     from = page->next;
     pages++;
-  } while (page->cursor != 0);
+  } while (from.size != 0);
   page = find(client, reader, "order:*:?", (tidecast_bytes){NULL, 0});
   assert(page && page->refusal == TIDECAST_NO_INDEX);
   printf("%d keys in %d pages, %.*s\n", keys, pages, (int)page->reason.size, page->reason.data);
@@ -36,7 +37,7 @@ static void report(tidecast_client* client, tidecast_reader* reader) {
 
 int main(int argc, char** argv) {
   assert(argc == 3);
-  report(tidecast_client_open2(argv[1], NULL, NULL, NULL, NULL, 0, 0, 30000), NULL);
+  report(OPEN_CLIENT(.servers = argv[1], .read_timeout_ms = 30000), NULL);
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   tidecast_reader_set_patience(reader, 30000000);
   report(NULL, reader);

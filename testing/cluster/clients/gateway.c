@@ -2,8 +2,9 @@
  */
 #include <stdio.h>
 #include <stdlib.h>
-#include <tidecast/tidecast.h>
 #include <time.h>
+
+#include "options.h"
 
 static long nanoseconds(void) {
   struct timespec now;
@@ -15,8 +16,9 @@ int main(int argc, char** argv) {
   if (argc != 4) return 2;
   const long count = atol(argv[3]);
   if (!tidecast_reader_open("/no/table")) puts(tidecast_error());
-  tidecast_client* client = tidecast_client_open(argv[1], "c", getenv("GATEWAY_USER"),
-                                                 getenv("GATEWAY_PASSWORD"), getenv("GATEWAY_TLS_CA"), 0, 0);
+  tidecast_client* client =
+      OPEN_CLIENT(.servers = argv[1], .name = "c", .user = getenv("GATEWAY_USER"),
+                  .password = getenv("GATEWAY_PASSWORD"), .tls_ca = getenv("GATEWAY_TLS_CA"));
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   tidecast_write* write = tidecast_write_new();
   const char zero[8] = {0};
@@ -37,9 +39,11 @@ int main(int argc, char** argv) {
     if (sent >= 4000) applied += tidecast_client_next(client)->status == TIDECAST_APPLIED;
   }
   const long written = nanoseconds();
+  tidecast_number last;
+  tidecast_client_sequence(client, &last);
   const tidecast_range total = {{"total", 5}, 0, TIDECAST_WHOLE};
   for (long i = 0; i < count; i++) {
-    const tidecast_reading* got = tidecast_reader_read(reader, tidecast_client_sequence(client), &total, 1);
+    const tidecast_reading* got = tidecast_reader_read(reader, &last, &total, 1);
     int64_t number = -1;
     if (got->refusal == TIDECAST_SERVED)
       tidecast_int64_at(got->values[0].data, got->values[0].size, 0, &number);

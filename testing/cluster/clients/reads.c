@@ -2,14 +2,16 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 int main(int argc, char** argv) {
   tidecast_client* client =
-      argc == 3 ? tidecast_client_open2(argv[1], NULL, NULL, NULL, NULL, 0, 600000, atoi(argv[2])) : NULL;
+      argc == 3 ? OPEN_CLIENT(.servers = argv[1], .silence_ms = 600000, .read_timeout_ms = atoi(argv[2]))
+                : NULL;
   for (char key[64]; client && scanf("%63s", key) == 1; fflush(stdout)) {
     const tidecast_range range = {{key, strlen(key)}, 0, TIDECAST_WHOLE};
-    const tidecast_reading* reading = tidecast_client_read(client, 0, &range, 1);
+    const tidecast_reading* reading = tidecast_client_read(client, NULL, &range, 1);
     if (!reading) return puts(tidecast_error()), 1;
     const tidecast_bytes text = reading->refusal == TIDECAST_SERVED ? reading->values[0] : reading->reason;
     printf("%.*s\n", (int)text.size, text.data);

@@ -4,7 +4,8 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 /* Refused reads may open a connection to each of five voters, with a buffer of 64 KiB. Among this many
  * threads, that comes to 41 bytes each. */
@@ -13,7 +14,7 @@ enum { kThreads = 8000 };
 static void* read_key(void* client) {
   static uint32_t offset;
   const tidecast_range range = {{"k", 1}, offset++, 8};
-  while (tidecast_client_read(client, 0, &range, 1)->refusal != TIDECAST_SERVED) continue;
+  while (tidecast_client_read(client, NULL, &range, 1)->refusal != TIDECAST_SERVED) continue;
   return NULL;
 }
 
@@ -36,7 +37,7 @@ static long allocated_after_threads(int count, void* (*work)(void*), tidecast_cl
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
   void* (*work)(void*) = strcmp(argv[2], "session") == 0 ? read_key_in_session : read_key;
-  tidecast_client* client = tidecast_client_open2(argv[1], NULL, NULL, NULL, NULL, 0, 0, 60000);
+  tidecast_client* client = OPEN_CLIENT(.servers = argv[1], .read_timeout_ms = 60000);
   const long before = allocated_after_threads(10, work, client);
   printf("%ld\n", (allocated_after_threads(kThreads, work, client) - before) / kThreads);
   tidecast_client_close(client);

@@ -2,12 +2,14 @@
  * TLS. */
 #include <stdio.h>
 #include <stdlib.h>
-#include <tidecast/tidecast.h>
+
+#include "options.h"
 
 static char** words;
 
 static void claim(void) {
-  tidecast_client* client = tidecast_client_open(words[1], "desk", words[2], words[3], words[4], 30000, 0);
+  tidecast_client* client = OPEN_CLIENT(.servers = words[1], .name = "desk", .user = words[2],
+                                        .password = words[3], .tls_ca = words[4], .timeout_ms = 30000);
   puts(client && tidecast_client_last_request(client) == 0 ? "claimed" : tidecast_error());
   tidecast_client_close(client);
 }

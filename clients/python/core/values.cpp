@@ -1,0 +1,200 @@
+#include "values.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+
+namespace tidecast::python {
+namespace {
+
+constexpr std::size_t kMostCachedBooks = 64;
+
+template <class Number>
+Number to_number(PyObject* from, const char* what) {
+  const Ref integer(PyNumber_Index(from));  // A float is refused, not rounded.
+  const auto number = [&] {
+    if constexpr (std::is_signed_v<Number>) return PyLong_AsLongLong(integer.get());
+    if constexpr (!std::is_signed_v<Number>) return PyLong_AsUnsignedLongLong(integer.get());
+  }();
+  if (std::in_range<Number>(number) && (number + 1 != 0 || !PyErr_Occurred())) return number;
+  PyErr_Clear();
+  PyErr_Format(PyExc_ValueError, "%R is out of range for %s", from, what);
+  throw Raised();
+}
+
+// As base.__new__(type, argument). A named tuple's own constructor is Python code.
+Ref make(PyTypeObject& base, PyObject* type, Ref argument) {
+  const auto construct = reinterpret_cast<newfunc>(PyType_GetSlot(&base, Py_tp_new));
+  return Ref(construct(reinterpret_cast<PyTypeObject*>(type), tuple_of(std::move(argument)).get(), nullptr));
+}
+
+template <class... Items>
+Ref named_tuple(PyObject* type, Items&&... items) {
+  return make(PyTuple_Type, type, tuple_of(std::forward<Items>(items)...));
+}
+
+Ref member(PyObject* members, auto value) {
+  return Ref::to(PyTuple_GetItem(members, static_cast<Py_ssize_t>(value)));
+}
+
+// Each book has a subclass of SequenceNumber, so that a number needs no dictionary.
+Ref class_of(std::uint64_t book) {
+  static auto& known = *new std::map<std::uint64_t, Ref>;  // It outlasts the interpreter.
+  if (const auto found = known.find(book); found != known.end()) return Ref::to(found->second.get());
+  Ref made(PyObject_CallFunction(reinterpret_cast<PyObject*>(&PyType_Type), "s(O){s()sssK}", "SequenceNumber",
+                                 classes.sequence_number, "__slots__", "__module__", "tidecast", "book",
+                                 book));
+  if (known.size() == kMostCachedBooks) known.clear();
+  known.emplace(book, Ref::to(made.get()));
+  return made;
+}
+
+}  // namespace
+
+void Classes::adopt(PyObject* names) {
+  const auto named = [&](const char* name) { return Ref(PyMapping_GetItemString(names, name)).release(); };
+  const auto members = [&](const char* name) { return Ref(PySequence_Tuple(named(name))).release(); };
+  classes = {.error = named("Error"),
+             .unavailable = named("Unavailable"),
+             .discarded = named("Discarded"),
+             .not_applied = named("NotApplied"),
+             .fenced = named("Fenced"),
+             .in_doubt = named("InDoubt"),
+             .refused = named("Refused"),
+             .feed_broken = named("FeedBroken"),
+             .sequence_number = named("SequenceNumber"),
+             .reading = named("Reading"),
+             .group_page = named("GroupPage"),
+             .outcome = named("Outcome"),
+             .change = named("Change"),
+             .update = named("Update"),
+             .change_event = named("ChangeEvent"),
+             .update_event = named("UpdateEvent"),
+             .statuses = members("Status"),
+             .kinds = members("Kind")};
+}
+
+// Many numbers, such as NumPy's, have a buffer too. Their bytes are not what the caller means.
+void Arguments::read(PyObject* from, std::string_view& to) {
+  Py_ssize_t size = 0;
+  if (PyUnicode_CheckExact(from) || PyUnicode_Check(from)) {
+    const char* const text = PyUnicode_AsUTF8AndSize(from, &size);
+    if (!text) throw Raised();
+    to = {text, static_cast<std::size_t>(size)};
+    return;
+  }
+  if (PyByteArray_Check(from) || PyMemoryView_Check(from))
+    from = copies_.emplace_back(PyBytes_FromObject(from)).get();
+  if (!PyBytes_Check(from)) {
+    PyErr_Format(PyExc_TypeError, "expected bytes or str, not %R: store numbers with put_int()",
+                 Py_TYPE(from));
+    throw Raised();
+  }
+  char* bytes = nullptr;
+  check(PyBytes_AsStringAndSize(from, &bytes, &size));
+  to = {bytes, static_cast<std::size_t>(size)};
+}
+
+void Arguments::read(PyObject* from, std::int64_t& to) { to = to_number<std::int64_t>(from, "an int64"); }
+
+void Arguments::read(PyObject* from, std::uint64_t& to) { to = to_number<std::uint64_t>(from, "a count"); }
+
+void Arguments::read(PyObject* from, std::uint32_t& to) {
+  to = to_number<std::uint32_t>(from, "an offset or a length");
+}
+
+void Arguments::read(PyObject* from, std::chrono::microseconds& to) {
+  constexpr double kForEver = 3e9;  // Any longer would overflow the clock.
+  const double seconds = from == Py_None ? kForEver : PyFloat_AsDouble(from);
+  if (PyErr_Occurred()) throw Raised();
+  to = std::chrono::microseconds(seconds > 0 ? std::llround(std::min(seconds, kForEver) * 1e6) : 0);
+}
+
+void Arguments::read(PyObject* from, SequenceNumber& to) {
+  to = to_number<std::uint64_t>(from, "a sequence number");
+  if (PyObject_TypeCheck(from, reinterpret_cast<PyTypeObject*>(classes.sequence_number)))
+    read(Ref(PyObject_GetAttrString(from, "book")).get(), to.book);
+}
+
+void Arguments::unpack(PyObject* from, auto&... to) {
+  PyObject* const items = as_tuple(from);
+  if (PyTuple_Size(items) != sizeof...(to))
+    raise(PyExc_ValueError, fmt::format("expected a tuple of {} items", sizeof...(to)));
+  Py_ssize_t at = 0;
+  (read(PyTuple_GetItem(items, at++), to), ...);
+}
+
+void Arguments::read(PyObject* from, Range& to) { unpack(from, to.key, to.offset, to.size); }
+
+void Arguments::read(PyObject* from, Place& to) {
+  to.word = PyUnicode_Check(from) ? as<std::string>(from) : std::to_string(as<std::uint32_t>(from));
+}
+
+void Arguments::read(PyObject* from, std::pair<std::string_view, PyObject*>& to) {
+  unpack(from, to.first, to.second);
+}
+
+PyObject* Arguments::as_tuple(PyObject* items) {
+  return PyTuple_CheckExact(items) ? items : copies_.emplace_back(PySequence_Tuple(items)).get();
+}
+
+Ref to_text(std::string_view text) { return Ref(PyUnicode_DecodeUTF8(text.data(), text.size(), "replace")); }
+
+Ref to_reason(std::string_view text) { return to_text(text.substr(text.starts_with("ERR ") ? 4 : 0)); }
+
+Ref to_python(SequenceNumber number) {
+  return make(PyLong_Type, class_of(number.book).get(), to_python(number.value));
+}
+
+Ref to_python(const Outcome& outcome) {
+  return named_tuple(classes.outcome, member(classes.statuses, outcome.status), outcome.request,
+                     outcome ? outcome.sequence : SequenceNumber(), std::uint64_t{outcome.clause},
+                     to_reason(outcome.reason));
+}
+
+Ref to_python(const Reading& reading) {
+  return named_tuple(classes.reading, reading.sequence, reading.values);
+}
+
+Ref to_python(const GroupPage& page) {
+  Ref members(PyDict_New());
+  for (std::size_t at = 0; at < page.keys.size(); ++at)
+    check(PyDict_SetItem(members.get(), to_python(page.keys[at]).get(), to_python(page.values[at]).get()));
+  return named_tuple(classes.group_page, page.sequence, std::move(members), page.cursor);
+}
+
+Ref to_python(const Change& change) {
+  return named_tuple(classes.change, member(classes.kinds, change.kind), change.key,
+                     std::uint64_t{change.offset}, change.bytes);
+}
+
+Ref to_python(const Update& update) {
+  return named_tuple(classes.update, update.key, update.before, update.after);
+}
+
+Ref to_python(const Event<Change>& event) {
+  return named_tuple(classes.change_event, event.sequence, event.unix_us, event.changes);
+}
+
+Ref to_python(const Event<Update>& event) {
+  return named_tuple(classes.update_event, event.sequence, event.unix_us, event.changes);
+}
+
+void raise_for(const Outcome& outcome) {
+  using enum Outcome::Status;
+  PyObject* const type = outcome.status == unknown  ? classes.in_doubt
+                         : outcome.status == fenced ? classes.fenced
+                                                    : classes.not_applied;
+  PyErr_SetObject(type, tuple_of(outcome).get());
+  throw Raised();
+}
+
+void raise_for(const Reading& refusal, PyObject* misuse) {
+  const std::string_view why = refusal.reason;
+  const bool is_misuse =
+      refusal.refusal == Refusal::invalid && why != "bad_cursor" && why != "needs_book" && why != "too_old";
+  raise(is_misuse ? misuse : classes.refused, why);
+}
+
+}  // namespace tidecast::python

@@ -1,0 +1,122 @@
+"""What calls return. The compiled module makes these by position, so their order is that of core/values.cpp,
+and an enum's is that of C++."""
+from __future__ import annotations
+
+import enum
+import struct
+from typing import Any, NamedTuple
+
+from . import _core
+
+Data = bytes | str  # Text is sent as UTF-8.
+
+_INT64 = struct.Struct("<q")
+_MAX_INTEGER = 2**53
+
+
+def encode_int64(number: int) -> bytes:
+    """The eight bytes that add(), at_most() and at_least() work on."""
+    return _INT64.pack(number)
+
+
+def int64_at(value: bytes, offset: int = 0) -> int:
+    """Raises ValueError if those eight bytes are beyond 2^53 from zero, as text and doubles are."""
+    number: int = _INT64.unpack_from(value, offset)[0]
+    if abs(number) > _MAX_INTEGER:
+        raise ValueError(f"{_INT64.pack(number)!r} is text, or else no int64 within 2^53 of zero: "
+                         "store numbers with put_int()")
+    return number
+
+
+class SequenceNumber(int):
+    """An int that knows its book, since two books may give one number to different writes.
+
+    A plain int is a bare number, which a restored cluster refuses unless it inherited it. So keep this type,
+    or its `text`.
+    """
+
+    __slots__ = ()
+    book = 0
+
+    @property
+    def text(self) -> str:
+        """book:number, as RESP takes it."""
+        return _core.number_text(self)
+
+    @staticmethod
+    def parse(text: str) -> SequenceNumber:
+        """Takes that, a bare number's digits, or a feed's cursor."""
+        return _core.parse_number(text)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return SequenceNumber.parse, (self.text,)
+
+
+class Status(enum.Enum):
+    APPLIED = enum.auto()
+    GUARD_FAILED = enum.auto()  # This uses up the request number, like APPLIED. The rest do not.
+    FULL = enum.auto()
+    REJECTED = enum.auto()  # `reason` is the node's error.
+    SKIPPED = enum.auto()  # It was pipelined behind a write that was FULL or REJECTED.
+    UNKNOWN = enum.auto()  # Refused, but a copy sent on a lost connection may be applied, or may have been.
+    FENCED = enum.auto()  # Another client has claimed this name. Every later write is fenced too.
+
+
+_APPLIED = Status.APPLIED  # An enum's members are slow to look up.
+
+
+class Outcome(NamedTuple):
+    """True if the write was applied."""
+
+    status: Status
+    request: int = 0  # Its number among this client's writes.
+    sequence: SequenceNumber = SequenceNumber()  # When applied.
+    clause: int = 0  # Which guard failed, counting the Write's clauses from 0.
+    reason: str = ""  # For a guard, one word such as "limit" or "missing".
+
+    def __bool__(self) -> bool:
+        return self.status is _APPLIED
+
+
+class Reading(NamedTuple):
+    sequence: SequenceNumber
+    values: list[bytes | None]  # One for each key or range: the state at `sequence`.
+
+
+class GroupPage(NamedTuple):
+    sequence: SequenceNumber
+    members: dict[bytes, bytes]  # Up to 1,000 keys of a group, in order, with their values at `sequence`.
+    cursor: bytes  # For the next page, on any node. Empty after the last.
+
+
+class Kind(str, enum.Enum):
+    PUT = "put"
+    PATCH = "patch"
+    REMOVE = "remove"
+
+
+class Change(NamedTuple):
+    """One step of a write. Apply them in order, since several may name one key."""
+    kind: Kind
+    key: bytes
+    offset: int  # Of a patch, in the value.
+    data: bytes  # The value of a put, or the bytes of a patch.
+
+
+class Update(NamedTuple):
+    """All that a write did to one key. A value is None if the key does not exist."""
+    key: bytes
+    before: bytes | None
+    after: bytes | None
+
+
+class ChangeEvent(NamedTuple):
+    sequence: SequenceNumber
+    unix_us: int
+    changes: list[Change]
+
+
+class UpdateEvent(NamedTuple):
+    sequence: SequenceNumber
+    unix_us: int
+    changes: list[Update]
