@@ -5,7 +5,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 [performance.md](../docs/performance.md) has today's figures.
 
 Each bug has a file of its own in [bugs](bugs), named by its id: who found it, how it showed, its cause, its fix with the test and the cost, and what was tried in vain.
-The line under its title says whether it is fixed or open. A bug that is fixed only in part is open, unless the rest has an id of its own. The open ones are the [known issues](../docs/known-issues.md).
+The line under its title says whether it is fixed, open, or a [limit of the fault model](../docs/reference/promises.md#limits-of-the-fault-model). A bug that is fixed only in part is open, unless the rest has an id of its own. The open ones are the [known issues](../docs/known-issues.md).
 
 [manual-and-promises.md](manual-and-promises.md) says what became of each place where the manual of 0.5.1 contradicted itself, or promised less than the goal.
 

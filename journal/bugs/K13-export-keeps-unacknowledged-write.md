@@ -1,6 +1,6 @@
 # K13: `export --prefix` could keep a write that a power cut took back
 
-Status: open.
+Status: limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # K36: Every plain replica holds a key that lets it act as the primary
 
-Status: open.
+Status: limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # K887: a client is fenced for good, with no rival
 
-Status: open.
+Status: limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # K991: a flipped bit outside the table is never checked
 
-Status: open.
+Status: limit.
 
 ## Found by
 

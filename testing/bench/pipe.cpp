@@ -9,6 +9,14 @@ namespace {
 
 constexpr std::size_t kReceiveBytes = 128 * 1024;
 
+client::Channel connect(Server server, Duration timeout) {
+  server.access.has_sums = false;
+  client::Connection connection(server.name, server.access, timeout);
+  connection.queue({"CLIENT", "RAW"});
+  connection.receive();  // Valkey refuses it, and gives nothing but stored bytes.
+  return std::move(connection).release();
+}
+
 }  // namespace
 
 std::int64_t parse_integer(std::string_view digits) {
@@ -17,8 +25,7 @@ std::int64_t parse_integer(std::string_view digits) {
   return *number;
 }
 
-Pipe::Pipe(const Server& server, Duration timeout)
-    : server_(server), channel_(client::Connection(server.name, server.access, timeout).release()) {}
+Pipe::Pipe(const Server& server, Duration timeout) : server_(server), channel_(connect(server, timeout)) {}
 
 bool Pipe::flush() {
   out_sent_ += channel_.send(queued().substr(out_sent_));

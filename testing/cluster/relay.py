@@ -1,25 +1,9 @@
 """Stands between clients and one node, to hold, change or lose what they say."""
-import re
 import socket
 import threading
 from contextlib import suppress
 
-# How the ECHO ends that follows each of a library's commands, and so does its reply.
-_TAG = re.compile(rb"\$8\r\n[0-9a-f]{8}\r\n\Z")
-_TAG_BYTES = 14
-
-
-def _last_tag(data):
-    return found[0] if (found := _TAG.search(data[-_TAG_BYTES:])) else b""
-
-
-def untagged(data):
-    return data.removesuffix(_last_tag(data)).removesuffix(b"*2\r\n$4\r\nECHO\r\n")
-
-
-def forged(reply, data):
-    """In place of the reply to the request in `data`, or of the reply that `data` is."""
-    return reply + _last_tag(data)
+from sums import REPLY_SUM, REPLY_SUM_BYTES
 
 
 class Link:
@@ -80,10 +64,10 @@ class Relay:
         with suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
-                if len(data) > _TAG_BYTES and _last_tag(data[:_TAG_BYTES]):  # It ends the reply before.
+                if len(data) > REPLY_SUM_BYTES and REPLY_SUM.match(data):  # It ends the reply before.
                     with suppress(OSError):  # The hook still gets the rest after a cut.
-                        sink.sendall(data[:_TAG_BYTES])
-                    data = data[_TAG_BYTES:]
+                        sink.sendall(data[:REPLY_SUM_BYTES])
+                    data = data[REPLY_SUM_BYTES:]
                 if data := getattr(self, hook)(link, data):
                     sink.sendall(data)
         link.cut()

@@ -1,7 +1,6 @@
 """Single cases of choosing and trusting nodes, beside the table in test_finding_nodes.py."""
 import json
 import os
-import re
 import statistics
 import time
 
@@ -12,6 +11,7 @@ from cluster import STEADY, Cluster
 from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from relay import Relay
+from sums import edited
 from test_archive import Archiver, refusal
 from test_security import files  # noqa: F401
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401
@@ -210,7 +210,7 @@ def test_a_reader_soon_asks_again_after_being_told_of_a_dead_primary(lab, free_a
     lab.converge(lab.client().call("PUT", KEY, "v"))
     sent, dead = [], f"\nprimary:{free_address}".encode()
     with Relay(lab.node(5)["port"]) as relay:
-        relay.on_reply = lambda _, data: re.sub(rb"\nprimary:[\d.:]+", dead, data)
+        relay.on_reply = lambda _, data: edited(data, rb"\nprimary:[\d.:]+", dead)
         caller = CALLERS[language]([relay.address], language)
         eventually(unless_refused(caller.read))
         relay.on_request = lambda _, data: sent.append(data) or data

@@ -11,7 +11,8 @@ import pytest
 import redis
 
 from harness import eventually, open_bug
-from relay import Relay, forged, untagged
+from relay import Relay
+from sums import forged, untagged
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write
 
 

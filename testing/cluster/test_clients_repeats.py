@@ -2,7 +2,8 @@
 import pytest
 
 from harness import tidecast
-from relay import Relay, untagged
+from relay import Relay
+from sums import edited, untagged
 from test_clients_network import Status, Write, connect
 
 FAULTS = {
@@ -51,5 +52,5 @@ def test_an_export_fails_if_its_steps_are_not_those_that_the_node_sent(lab, tmp_
     with Relay(lab.node(lab.primary())["port"]) as relay:
         export = ("export", "--server", relay.address, "--prefix", "key")
         tidecast(*export, tmp_path / "whole.csv")
-        relay.on_reply = lambda link, data: data.replace(b"keyis-a", b"keyis-b")
+        relay.on_reply = lambda link, data: edited(data, b"keyis-a", b"keyis-b")
         assert "lost, repeated or changed" in tidecast(*export, tmp_path / "wrong.csv", check=False).stderr

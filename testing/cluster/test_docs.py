@@ -8,6 +8,7 @@ from markdown_links import broken_links
 
 ROOT = Path(__file__).parents[2]
 KNOWN_ISSUES = ROOT / "docs/known-issues.md"
+PROMISES = ROOT / "docs/reference/promises.md"
 README = ROOT / "README.md"
 
 
@@ -23,6 +24,10 @@ def issues_in(text):
 
 def bugs_in(text):
     return set(re.findall(r"\bK\d+", text))
+
+
+def limits():
+    return set(re.findall(r"^- \*\*(K\d+)\. ", section_of(PROMISES, "The fault model"), re.MULTILINE))
 
 
 def section_of(page, title):
@@ -58,18 +63,18 @@ def test_the_bugs_that_tests_excuse_are_the_known_issues():
     text = KNOWN_ISSUES.read_text()
     unmarked = bugs_in(re.search(r"Each has a test that is expected to fail.*", text)[0])
     assert unmarked <= issues_in(text)
-    assert marked and marked == issues_in(text) - unmarked
+    assert marked and marked == issues_in(text) - unmarked | limits()
 
 
 def test_the_bugs_that_the_journal_calls_open_are_the_known_issues():
-    still_open = set()
+    bugs = {"fixed": set(), "open": set(), "limit": set()}
     for file in (ROOT / "journal/bugs").iterdir():
         bug = file.name.split("-")[0]
-        head = re.match(rf"# {bug}: .+\n\nStatus: (fixed|open)\.\n", file.read_text())
+        head = re.match(rf"# {bug}: .+\n\nStatus: (fixed|open|limit)\.\n", file.read_text())
         assert head, f"{file.name} needs its id in its title, and its status under that"
-        if head[1] == "open":
-            still_open.add(bug)
-    assert still_open and still_open == issues_in(KNOWN_ISSUES.read_text())
+        bugs[head[1]].add(bug)
+    assert bugs["open"] and bugs["open"] == issues_in(KNOWN_ISSUES.read_text())
+    assert bugs["limit"] and bugs["limit"] == limits() == bugs_in(section_of(README, "Limits"))
 
 
 def test_the_readme_names_every_known_issue():

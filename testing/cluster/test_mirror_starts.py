@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from callers import KEY, Client, unless_refused
 from harness import eventually
 from relay import Relay
+from sums import edited
 
 SHORT_LOG = {"storage.retain_log": "8MiB", "storage.largest_share": 0, "storage.checkpoint_after": "4MiB",
              "retransmit_buffer": "4MiB", "timers.election": "2s"}
@@ -17,7 +18,7 @@ def rename_primary(replies, address):
         lines = re.sub(rb"\nprimary:[\d.:]+", f"\nprimary:{address}".encode(), info[2])
         return b"$%d\r\n%b" % (int(info[1]) + len(lines) - len(info[2]), lines)
 
-    return re.sub(rb"\$(\d+)\r\n([^$]*\nprimary:[\d.:]+)", rename, replies)
+    return edited(replies, rb"\$(\d+)\r\n([^$]*\nprimary:[\d.:]+)", rename)
 
 
 def test_a_mirror_that_was_told_of_a_dead_primary_learns_the_voters_from_the_next(lab, free_address):

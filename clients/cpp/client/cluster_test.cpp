@@ -46,13 +46,21 @@ TEST(Cluster, VotersThatAnotherClusterToldOfAreForgotten) {
   EXPECT_TRUE(client.read({"a"}));
 }
 
+void accept_login(const Fd& socket) {
+  std::string request(4 + RequestSum::kFramedBytes, 0), reply = "+OK\r\n";
+  recv(socket.get(), request.data(), request.size(), MSG_WAITALL);
+  std::array<char, kReplySumBytes> sum;
+  reply.append(sum.data(), put_reply_sum(sum.data(), message_crc(reply), RequestSum::of(request)->tag));
+  ASSERT_EQ(send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL), reply.size());
+}
+
 TEST(Cluster, ALoginThatOutlastsItsTryKeepsItsPlace) {
   const Fd listener = listen_on(Address::parse("127.0.0.1:0"));
   const std::string server = local_address(listener.get()).to_string();
   Dialer dialer({server}, {.password = "right"});
   for (int tries = 0; tries < 2; ++tries) EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost);
   const Fd first(accept(listener.get(), nullptr, nullptr));
-  ASSERT_EQ(send(first.get(), "+OK\r\n+OK\r\n", 10, MSG_NOSIGNAL), 10);
+  accept_login(first);
   EXPECT_EQ(local_address(dialer.open(server, 20ms).fd()), remote_address(first.get()));
 }
 
@@ -62,7 +70,7 @@ TEST(Cluster, AKeptLoginEndsWithItsNode) {
   Dialer dialer({server}, {.password = "right"});
   EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost);
   const Fd first(accept(listener.get(), nullptr, nullptr));
-  ASSERT_EQ(send(first.get(), "+OK\r\n+OK\r\n", 10, MSG_NOSIGNAL), 10);
+  accept_login(first);
   shutdown(first.get(), SHUT_WR);
   EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost) << "nobody answers its new login";
 }
@@ -179,7 +187,7 @@ TEST(Cluster, ALongSearchGoesOnCallingAVoterThatAnswered) {
   std::atomic<int> calls = 0;  // Beyond those of its visits.
   ScriptedNode voter({}, "role:standby\r\nprimary:" + local_address(silent.get()).to_string());
   voter.override_with([&](const Reply& command) {
-    if (command.items[0] != "CLIENT") calls += command.items[0] == "INFO" ? 1 : -1;
+    calls += command.items[0] == "INFO" ? 1 : -1;
     return std::nullopt;
   });
   Cluster cluster({voter.server()}, {}, 300ms);

@@ -4,22 +4,12 @@
 
 #include <array>
 
+#include "base/resp_sums.hpp"
+
 namespace tidecast::client {
 namespace {
 
 constexpr std::size_t kLeastRoom = 32 * 1024;
-
-// The reply to its ECHO.
-class Tag {
- public:
-  explicit Tag(std::uint32_t number) {
-    for (std::size_t at = 11; at >= 4; --at, number /= 16) bytes_[at] = "0123456789abcdef"[number % 16];
-  }
-  std::string_view encoded() const { return {bytes_.data(), bytes_.size() - 1}; }
-
- private:
-  std::array<char, 15> bytes_{"$8\r\n00000000\r\n"};
-};
 
 // It is empty while the node knows none.
 void require_address(std::string_view server) {
@@ -32,18 +22,14 @@ void reject_error(const Reply& reply) {
   throw Rejected(std::string(reply.text));
 }
 
-// Of the reply to CLIENT RAW. A node that is older than that command gives nothing but stored bytes.
-bool gives_raw(const Reply& reply) {
-  return !reply.is_error() || reply.is_error("NOAUTH") || reply.is_error("NOPERM") ||
-         reply.text.starts_with("ERR unknown subcommand");
-}
-
 }  // namespace
 
 Connection::Connection(std::string server, const Access& access, Duration timeout)
     : channel_(std::move(server), access.tls_ca, timeout, access.certified_as, access.address),
       timeout_(timeout) {
-  queue({"CLIENT", "RAW"});
+  // Each connection starts elsewhere, in case a proxy gives it another's replies.
+  const auto first = static_cast<std::uint32_t>(Clock::now().time_since_epoch().count());
+  if (access.has_sums) tags_ = {first, first};
   if (!access.password.empty()) log_in(access);
 }
 
@@ -54,25 +40,23 @@ void Connection::log_in(const Access& access) {
   call({"AUTH", access.user, access.password});
 }
 
-// Each connection starts elsewhere, in case a proxy gives it another's replies.
-void Connection::tag_replies() {
-  const auto first = static_cast<std::uint32_t>(Clock::now().time_since_epoch().count());
-  tags_ = {first, first};
-}
-
-void Connection::queue_tag() {
-  if (tags_) output_.append("*2\r\n$4\r\nECHO\r\n").append(Tag(tags_->to_send++).encoded());
-}
-
 void Connection::queue_encoded(std::string_view command) {
-  output_ += command;
-  queue_tag();
+  if (!tags_) {
+    output_ += command;
+    return;
+  }
+  const std::size_t count_ends = command.find('\r');
+  const std::string_view words = command.substr(count_ends + 2);
+  std::array<char, kMostRespFraming + RequestSum::kFramedBytes> head;
+  char* const sum = put_resp_header(head.data(), '*', parse_number(command.substr(1, count_ends - 1)) + 1);
+  output_.append(head.data(), RequestSum{tags_->to_send++, message_crc(words)}.put(sum)).append(words);
 }
 
 void Connection::queue_words(std::span<const std::string_view> command) {
-  append_count(output_, command.size());
-  for (const std::string_view word : command) append_word(output_, word);
-  queue_tag();
+  command_.clear();
+  append_count(command_, command.size());
+  for (const std::string_view word : command) append_word(command_, word);
+  queue_encoded(command_);
 }
 
 void Connection::send() {
@@ -161,31 +145,25 @@ std::vector<Fields> to_nodes(const Reply& reply) {
   return nodes;
 }
 
-Channel Connection::release() && {
-  if (std::exchange(awaits_raw_, false)) {
-    if (const Reply& reply = receive(); !gives_raw(reply)) reject_error(reply);
-  }
-  return std::move(channel_);
-}
-
 const Reply* Connection::take_parsed() {
   const std::string_view unparsed(input_.data() + parsed_, filled_ - parsed_);
   const std::size_t size = parse_reply(unparsed, reply_);
   if (size == 0) return nullptr;
-  if (awaits_raw_ && !reply_.is_farewell()) [[unlikely]] {
-    if (!gives_raw(reply_)) throw Rejected(std::string(reply_.text));
-    awaits_raw_ = false;
-    parsed_ += size;
-    return take_parsed();
-  }
   if (tags_) {
-    const Tag tag(tags_->to_take);
-    const std::string_view next = unparsed.substr(size, tag.encoded().size());
-    if (reply_.is_farewell()) channel_.lost(reply_.text);
-    if (!tag.encoded().starts_with(next)) channel_.lost("it spoke out of turn");
-    if (next.size() < tag.encoded().size()) return nullptr;
-    parsed_ += next.size();
-    ++tags_->to_take;
+    // These come with no sum.
+    if (reply_.is_farewell() || (reply_.is_error() && reply_.text == kDamagedRequest))
+      channel_.lost(reply_.text);
+    if (reply_.is_error() && reply_.text.starts_with("ERR unknown command") && reply_.word(3).find('#') == 1)
+      fail("{} is not a node of Tidecast 0.9.0 or later", server());
+
+    const std::string_view sum = unparsed.substr(size, kReplySumBytes);
+    std::array<char, kReplySumBytes> right;
+    put_reply_sum(right.data(), message_crc(unparsed.substr(0, size)), tags_->to_take);
+    if (!std::equal(sum.begin(), sum.end(), right.begin()))
+      channel_.lost("a reply is damaged, or out of turn");
+    if (sum.size() < kReplySumBytes) return nullptr;
+    parsed_ += kReplySumBytes;
+    if (!is_in_stream_ || reply_.type != Reply::Type::bulk) ++tags_->to_take, is_in_stream_ = false;
   }
   parsed_ += size;
   return &reply_;
@@ -205,6 +183,7 @@ bool Connection::fill() {
 BulkStream::BulkStream(Connection& connection, const std::vector<std::string_view>& command)
     : connection_(connection) {
   connection_.queue_words(command);
+  connection_.is_in_stream_ = true;
   connection_.send();
 }
 

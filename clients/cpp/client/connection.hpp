@@ -1,4 +1,4 @@
-// One pipelining RESP2 connection to one node.
+// One pipelining RESP2 connection to one node. Its requests and replies carry the sums of base/resp_sums.hpp.
 #pragma once
 
 #include <functional>
@@ -17,6 +17,7 @@ struct Access {
   std::filesystem::path tls_ca;  // Empty: plain TCP.
   std::string certified_as{};    // The "host:port" whose host the certificate must name. Empty: the server.
   Address address{};             // Which of the server's addresses. Empty: the first that accepts.
+  bool has_sums = true;          // False only for a caller that will release() the connection.
 };
 
 // The node answered with an error. The text is that reply, code first.
@@ -54,14 +55,14 @@ std::vector<Fields> to_nodes(const Reply& reply);
 // Throws ConnectionLost if the reply sends its client to look for the primary.
 void require_primary(const Reply& reply);
 
-// Whatever touches the socket throws ConnectionLost if it fails, or if it waits `timeout` with no byte
-// moving. The connection is then of no more use. A Reply is valid until the next call that takes one.
+// Whatever touches the socket throws ConnectionLost if it fails, if a reply is damaged, or if it waits
+// `timeout` with no byte moving. The connection is then of no more use. A Reply is valid until the next call
+// that takes one.
 class Connection {
  public:
   using Words = std::initializer_list<std::string_view>;
 
-  // Connects to "host:port" and logs in. CLIENT RAW goes ahead of the first command, so values come as
-  // stored.
+  // Connects to "host:port" and logs in.
   Connection(std::string server, const Access& access, Duration timeout = 10s);
   // For a connection that was made without a password.
   void log_in(const Access& access);
@@ -71,10 +72,6 @@ class Connection {
   int fd() const { return channel_.fd(); }
   // Duration::max() waits for ever.
   void set_timeout(Duration timeout) { timeout_ = timeout; }
-
-  // From now on, an ECHO of a new tag follows each command, whose reply counts only if that tag comes next.
-  // So one that a proxy has added or lost answers no other command. Nothing may be unanswered.
-  void tag_replies();
 
   // Sends nothing yet. A pipeline may be of any length, because waiting for a reply also sends.
   void queue(Words command) { queue_words(command); }
@@ -115,14 +112,14 @@ class Connection {
   Duration round_trip() const { return round_trip_; }
 
   // The logged-in stream, for a caller with buffers of its own. Nothing may be queued or unanswered.
-  Channel release() &&;
+  Channel release() && { return std::move(channel_); }
 
  private:
+  friend class BulkStream;
   struct Tags {
     std::uint32_t to_send, to_take;
   };
 
-  void queue_tag();
   const Reply* take_parsed();
   bool fill();
   bool has_output() const { return queued_bytes() > 0 || channel_.holds_output(); }
@@ -134,8 +131,9 @@ class Connection {
   std::vector<char> input_;
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
-  bool awaits_raw_ = true;  // The reply to CLIENT RAW, which no caller sees.
   std::optional<Tags> tags_;
+  bool is_in_stream_ = false;  // All its replies have one tag.
+  std::string command_;
   Reply reply_;
   Identity identity_;
   Duration round_trip_ = Duration::max();

@@ -103,7 +103,6 @@ void Feed::begin_link(Connection connection, Duration patience) {
   const Pace pace(
       {.wait = options_.wait, .round_trip = round_trip_, .patience = patience, .tolerance = tolerance_},
       Clock::now());
-  connection.tag_replies();
   link_.emplace(Link{std::move(connection), pace, is_last_resort});
   ask(start_.empty() ? to_string(cursor_) : start_);
   link_->connection.send();

@@ -199,7 +199,6 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
         const Turns::Unlocked unlocked(lock);
         primary_.emplace(cluster_.connect_to_primary(limit));
         primary_->set_timeout(Duration::max());  // on_silence() has the limit.
-        primary_->tag_replies();
       }
       ask_primary(lock, {"CLIENT", "GUARDSEQ"});
       check_move(lock);

@@ -18,7 +18,6 @@ Connection RemoteWaits::take_connection(Instant deadline) {
   }
   Connection connection = Cluster(cluster_).connect_to_primary(deadline);
   cluster_.bind(connection);
-  connection.tag_replies();
   return connection;
 }
 

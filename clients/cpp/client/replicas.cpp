@@ -369,7 +369,6 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
     }
   }
   connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
-  connection->tag_replies();
   if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
   return exchange(attempt, timeout, scratch, reason);
 }

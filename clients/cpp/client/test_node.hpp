@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/resp_sums.hpp"
 #include "client/connection.hpp"
 #include "tidecast/client.hpp"
 
@@ -18,7 +19,7 @@ class ScriptedNode {
  public:
   static constexpr const char* kHangUp = "hang up";
   static constexpr const char* kSilence = "";
-  static constexpr char kStray = '!';  // Before a reply that answers no command, and so gets no tag.
+  static constexpr char kStray = '!';  // Before a reply that answers no command, and so gets no sum.
 
   explicit ScriptedNode(std::deque<std::string> answers, std::string info = "role:primary",
                         std::string_view address = "127.0.0.1:0")
@@ -49,44 +50,38 @@ class ScriptedNode {
  private:
   void serve(int socket) {
     std::string input;
-    std::deque<std::string> tags;
-    std::string replies;  // They wait for their tags.
-    bool is_tagged = false;
+    std::deque<std::uint32_t> tags;
     std::array<char, 4096> piece{};
     for (ssize_t got = 0; (got = recv(socket, piece.data(), piece.size(), 0)) > 0;) {
       input.append(piece.data(), got);
       Reply command;
       while (const std::size_t size = parse_reply(input, command)) {
-        const bool is_tag = command.items[0] == "ECHO";
-        is_tagged |= is_tag;
-        if (is_tag) {
-          tags.push_back(fmt::format("$8\r\n{}\r\n", *command.items[1]));
-        } else if (const std::string reply = answer(command); reply == kHangUp) {
-          return;
-        } else if (reply != kSilence) {
-          replies += reply + "\r\n";
-        }
+        tags.push_back(RequestSum::of(input)->tag);
+        command.items.erase(command.items.begin());
+        const std::string reply = answer(command);
+        const bool is_stream = command.items[0] == "EXPORT" || command.items[0] == "SNAPSHOT";
+        if (reply == kHangUp) return;
         input.erase(0, size);
-        const bool awaits_tag = is_tagged ? !is_tag : input.starts_with("*2\r\n$4\r\nECHO");
-        if (replies.empty() || awaits_tag) continue;
-        const std::string output = tag(std::exchange(replies, {}), tags);
+        if (reply == kSilence) continue;
+        const std::string output = with_sums(reply + "\r\n", tags, is_stream);
         send(socket, output.data(), output.size(), MSG_NOSIGNAL);
       }
     }
   }
 
   // An answer may hold several replies, or be malformed.
-  static std::string tag(std::string_view replies, std::deque<std::string>& tags) {
+  static std::string with_sums(std::string_view replies, std::deque<std::uint32_t>& tags, bool is_stream) {
     std::string output;
     while (!replies.empty() && !tags.empty()) {
       const bool is_stray = replies.starts_with(kStray);
       replies.remove_prefix(is_stray ? 1 : 0);
-      const std::size_t size = size_of_first(replies);
-      output.append(replies.substr(0, size));
-      replies.remove_prefix(size);
+      const std::string_view reply = replies.substr(0, size_of_first(replies));
+      output.append(reply);
+      replies.remove_prefix(reply.size());
       if (is_stray) continue;
-      output.append(tags.front());
-      tags.pop_front();
+      std::array<char, kReplySumBytes> sum;
+      output.append(sum.data(), put_reply_sum(sum.data(), message_crc(reply), tags.front()));
+      if (!is_stream || !reply.starts_with('$')) tags.pop_front();
     }
     return output.append(replies);
   }

@@ -1,6 +1,7 @@
 #include "resp/background_command.hpp"
 
 #include "base/error.hpp"
+#include "base/resp_sums.hpp"
 #include "base/threads.hpp"
 #include "resp/words.hpp"
 
@@ -37,6 +38,7 @@ void BackgroundCommand::run(const Job& job, std::span<const int> cores, const st
 }
 
 void BackgroundCommand::offer(Bytes piece, const std::stop_token& stop) {
+  if (output_ == Output::encoded) crc_ = message_crc(to_text(piece), crc_.value_or(0));
   {
     std::unique_lock lock(mutex_);
     collected_.wait(lock, stop, [&] {
@@ -49,24 +51,36 @@ void BackgroundCommand::offer(Bytes piece, const std::stop_token& stop) {
   notify_();
 }
 
-bool BackgroundCommand::collect(Encoder out) {
+bool BackgroundCommand::collect(Replies& replies) {
+  Encoder out = replies.next();
   const std::lock_guard lock(mutex_);
   std::string_view rest = to_text(pieces_);
   for (const std::size_t size : piece_sizes_) {
-    output_ == Output::encoded ? out.encoded(rest.substr(0, size)) : out.bulk(rest.substr(0, size));
+    if (output_ == Output::encoded) {
+      out.encoded(rest.substr(0, size));
+    } else {
+      const std::size_t before = replies.encoded_bytes();
+      out.bulk(rest.substr(0, size));
+      replies.end_reply(before);
+    }
     rest.remove_prefix(size);
   }
   pieces_.clear();
   piece_sizes_.clear();
   collected_.notify_one();
   if (!ended_) return false;
+  const std::size_t before = replies.encoded_bytes();
   if (!error_.empty()) {
     out.error(error_);
   } else if (result_) {
     out.integer(*result_);
   } else if (output_ == Output::bulk_strings) {
     out.status("OK");
+  } else if (crc_) {
+    replies.end_summed_reply(*crc_);
+    return true;
   }
+  replies.end_reply(before);
   return true;
 }
 

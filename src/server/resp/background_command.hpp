@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/io.hpp"
-#include "resp/encoder.hpp"
+#include "resp/replies.hpp"
 
 namespace tidecast::resp {
 
@@ -23,7 +23,7 @@ class BackgroundCommand {
   BackgroundCommand(Job job, Output output, std::span<const int> cores, std::function<void()> notify);
 
   // Encodes what is ready. True once that includes the end.
-  bool collect(Encoder out);
+  bool collect(Replies& replies);
   // Asks the job to end. True once it has.
   bool cancel();
 
@@ -37,6 +37,7 @@ class BackgroundCommand {
   std::condition_variable_any collected_;
   Buffer pieces_;
   std::vector<std::size_t> piece_sizes_;
+  std::optional<std::uint32_t> crc_;  // Of all the pieces of an encoded reply.
   bool ended_ = false;
   std::optional<std::uint64_t> result_;
   std::string error_;

@@ -137,8 +137,9 @@ Wait Connection::run_requests() {
   if (remainder_) {
     const auto passed = remainder_.pass_over(input_.view());
     if (!passed) return hang_up(remainder_.problem());
-    input_.consume(*passed);
+    const Wait wait = pass_over(*passed);
     needed_ = remainder_ ? input_.size() + 1 : 1;
+    if (wait != Wait::nothing) return wait;
   }
   const std::size_t turn_ends = session_.replies().size() + kReplyBytesPerTurn;
   while (input_.size() >= needed_) {
@@ -157,6 +158,15 @@ Wait Connection::run_window() {
   if (session_.replies().awaited() == 0 && wait_ != Wait::progress) window.prefetch_reads(context_.reader);
   for (std::size_t index = 0; index < window.requests(); ++index) {
     if (session_.replies().size() >= share()) return Wait::output;
+    // At each offer, since a request may wait long in the buffer.
+    if (const std::optional<RequestSum>& sum = window.sum(index)) {
+      SumCheck check(*sum);
+      check.add(input_.view().substr(0, window.bytes(index)));
+      if (!check.holds()) return refuse_damaged();
+      session_.take_tag(sum->tag);
+    } else if (session_.replies().has_sums()) {
+      return refuse_damaged();
+    }
     const Wait wait = session_.execute(window.words(index));
     if (wait != Wait::nothing && wait != Wait::turn) return wait;
     input_.consume(window.bytes(index));
@@ -182,14 +192,41 @@ Wait Connection::handle_unusable(const Parsed& parsed) {
     return Wait::input;
   }
   if (session_.replies().size() >= share()) return Wait::output;
-  session_.reject(parsed.problem);
-  input_.consume(parsed.size);
+  if (session_.replies().has_sums()) {
+    needed_ = kMostRespFraming + RequestSum::kFramedBytes;
+    if (input_.size() < needed_) return Wait::input;
+    const std::optional<RequestSum> sum = RequestSum::of(input_.view());
+    if (!sum) return refuse_damaged();
+    oversized_sum_.emplace(*sum);
+    oversized_ = parsed.problem;
+  } else {
+    session_.reject(parsed.problem);
+  }
   remainder_ = parsed.remainder;
+  pass_over(parsed.size);
   return Wait::turn;
 }
 
+// Of an oversized request.
+Wait Connection::pass_over(std::size_t bytes) {
+  if (oversized_sum_) oversized_sum_->add(input_.view().substr(0, bytes));
+  input_.consume(bytes);
+  if (remainder_ || !oversized_sum_) return Wait::nothing;
+  const SumCheck check = *std::exchange(oversized_sum_, std::nullopt);
+  if (!check.holds()) return refuse_damaged();
+  session_.take_tag(check.tag());
+  session_.reject(oversized_);
+  return Wait::nothing;
+}
+
+// The rest of the input cannot be trusted to begin a request. A library sends it all again.
+Wait Connection::refuse_damaged() {
+  ++context_.services.backend.client_counters.damaged_requests;
+  return hang_up(kDamagedRequest);
+}
+
 Wait Connection::hang_up(std::string_view error) {
-  session_.reject(error);
+  session_.replies().next().error(error);  // With no sum, since it may answer no request.
   wind_down();
   return Wait::turn;
 }

@@ -4,6 +4,7 @@
 
 #include "resp/arrival.hpp"
 #include "resp/session.hpp"
+#include "resp/sum_check.hpp"
 
 namespace tidecast::resp {
 
@@ -68,6 +69,8 @@ class Connection {
   Wait run_requests();
   Wait run_window();
   Wait handle_unusable(const Parsed& parsed);
+  Wait pass_over(std::size_t bytes);
+  Wait refuse_damaged();
   Wait hang_up(std::string_view error);
   Wait leave();
   bool send();
@@ -79,6 +82,8 @@ class Connection {
   ByteQueue input_;
   std::size_t needed_ = 1;  // The input that the first request needs before parsing it again is worthwhile.
   Remainder remainder_;
+  std::string_view oversized_;  // The error for that request, while its sum is not yet known to hold.
+  std::optional<SumCheck> oversized_sum_;
   Phase phase_ = Phase::open;
   Wait wait_ = Wait::nothing;  // As advance() last returned.
   Instant phase_began_;

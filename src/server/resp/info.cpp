@@ -54,6 +54,7 @@ Fields gather_info(Backend& backend) {
   const ClientCounters& counters = backend.client_counters;
   fields.insert(fields.end(), {{"reads_served", counters.reads_served.load()},
                                {"reads_refused", counters.reads_refused.load()},
+                               {"damaged_requests", counters.damaged_requests.load()},
                                {"connections", counters.connections.load()},
                                {"connections_rejected", counters.connections_rejected.load()},
                                {"connections_evicted", counters.connections_evicted.load()},

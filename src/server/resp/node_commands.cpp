@@ -202,7 +202,7 @@ Wait Session::attend_background() {
   if (!background_) return Wait::nothing;
   if (replies_.size() >= Memory::kAllowance) return Wait::output;
   if (streamed_at_) streamed_at_ = context_.now;
-  if (!background_->collect(replies_.next())) return Wait::background;
+  if (!background_->collect(replies_)) return Wait::background;
   end_background();
   return Wait::nothing;
 }

@@ -1,6 +1,7 @@
 #include "resp/replies.hpp"
 
 #include "base/error.hpp"
+#include "base/resp_sums.hpp"
 #include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
@@ -49,13 +50,26 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
 
 }  // namespace
 
+void Replies::append_sum(ByteQueue& queue, std::size_t reply_bytes, std::uint32_t tag) {
+  if (reply_bytes == 0) return;
+  const std::uint32_t crc = message_crc(queue.view().substr(queue.size() - reply_bytes));
+  queue.commit(put_reply_sum(queue.reserve(kReplySumBytes), crc, tag));
+}
+
+void Replies::end_summed_reply(std::uint32_t crc) {
+  require(awaited() == 0, "a reply in pieces follows all answers");
+  if (tag_) ready_.commit(put_reply_sum(ready_.reserve(kReplySumBytes), crc, *tag_));
+}
+
 void Replies::keep_place(Form form, std::span<const std::uint16_t> parts) {
-  if (held_.size() > marked_bytes_ || form.elements > 0 || form.question > 0) {
-    marks_.append(to_text(bytes_of(Mark{asked_, held_.size() - marked_bytes_, form})));
+  if (held_.size() > marked_bytes_ || form.elements > 0 || form.question > 0 || tag_ != tag_to_keep_) {
+    marks_.append(
+        to_text(bytes_of(Mark{asked_, held_.size() - marked_bytes_, form, tag_.value_or(0), has_sums()})));
     if (!parts.empty()) marks_.append(to_text(std::as_bytes(parts)));
     marked_bytes_ = held_.size();
   }
   ++asked_;
+  if (tag_) tag_to_keep_ = *tag_ + 1;
 }
 
 std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) {
@@ -64,6 +78,7 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
   std::size_t failed_guards = 0;
   for (const writes::Outcome& outcome : batch.outcomes) {
     const Form form = reach_next_place();
+    const std::size_t before = ready_.size();
     if (outcome.status != writes::Status::done) {
       failed_guards += outcome.status == writes::Status::guard;
       if (!is_internal(outcome.status))
@@ -72,6 +87,7 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
       if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
       form.elements > 0 ? encode_parts(form, outcome.number, out) : out.integer(outcome.number);
     }
+    if (tag_to_fill_) append_sum(ready_, ready_.size() - before, (*tag_to_fill_)++);
     if (form.elements > 0) marks_.consume(form.elements * sizeof(std::uint16_t));
   }
   last_outcome_ = batch.outcomes.back();
@@ -93,6 +109,7 @@ Replies::Form Replies::reach_next_place() {
   marks_.consume(sizeof mark);
   release_held(mark.held_before);
   marked_bytes_ -= mark.held_before;
+  if (mark.has_tag) tag_to_fill_ = mark.tag;
   return mark.form;
 }
 

@@ -13,6 +13,17 @@ class Replies {
 
   // For a reply that is known now.
   Encoder next() { return {awaited() == 0 ? ready_ : held_, resp3}; }
+  // If the request has a sum, one must follow its reply. That is all that next() has taken since
+  // encoded_bytes() was `before`, if anything.
+  std::size_t encoded_bytes() const { return ready_.size() + held_.size(); }
+  void end_reply(std::size_t before) {
+    if (tag_) append_sum(awaited() == 0 ? ready_ : held_, encoded_bytes() - before, *tag_);
+  }
+  // The same for a reply that was summed in pieces.
+  void end_summed_reply(std::uint32_t crc);
+  // For the replies and places from now on. A connection that has had one sum has them for good.
+  void take_tag(std::uint32_t tag) { tag_ = tag; }
+  bool has_sums() const { return tag_.has_value(); }
   // Keeps a place for the outcome of a write sent to the node. For EXEC, `parts` are the transaction's.
   void await(std::span<const std::uint16_t> parts = {}) {
     keep_place({static_cast<std::uint32_t>(parts.size())}, parts);
@@ -49,13 +60,15 @@ class Replies {
     std::uint32_t elements = 0;  // EXEC: an array of this many. Its parts follow its mark.
     std::uint32_t question = 0;
   };
-  // Only a request that follows held replies, or has a special form, needs a mark.
+  // Only a request that follows held replies, or has a special form or an unexpected tag, needs a mark.
   struct Mark {
     std::uint64_t request;
     std::uint64_t held_before;
     Form form;
+    std::uint32_t tag, has_tag;
   };
 
+  static void append_sum(ByteQueue& queue, std::size_t reply_bytes, std::uint32_t tag);
   void keep_place(Form form, std::span<const std::uint16_t> parts);
   void encode_parts(Form form, std::uint64_t sequence, Encoder out) const;
   Form reach_next_place();
@@ -69,6 +82,9 @@ class Replies {
   std::uint64_t answered_ = 0;
   std::uint64_t last_written_ = 0;
   writes::Outcome last_outcome_;
+  std::optional<std::uint32_t> tag_;
+  // Those that the next place to be kept, and to be filled, have unless a mark says otherwise.
+  std::optional<std::uint32_t> tag_to_keep_, tag_to_fill_;
 };
 
 }  // namespace tidecast::resp

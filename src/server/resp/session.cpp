@@ -155,7 +155,9 @@ Wait Session::execute(Words words) {
   Wait wait = Wait::turn;  // Errors cost microseconds, so a flood of them must not hold the thread.
   context_.submitter.is_unjudged = false;
   try {
+    const std::size_t before = replies_.encoded_bytes();
     wait = dispatch(words);
+    replies_.end_reply(before);
   } catch (const Error& error) {
     reject(with_code(error.what()));
   }
@@ -198,7 +200,9 @@ Wait Session::dispatch(Words words) {
 }
 
 void Session::reject(std::string_view error) {
+  const std::size_t before = replies_.encoded_bytes();
   replies_.next().error(error);
+  replies_.end_reply(before);
   if (transaction_) transaction_->spoiled = true;
 }
 

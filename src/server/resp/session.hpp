@@ -24,6 +24,13 @@ class Session {
 
   // Wait::nothing and Wait::turn mean that the request was taken. Otherwise it must be offered again.
   Wait execute(Words words);
+  // Of the next request to be executed or rejected, which has a sum. Its client gets bytes as they are
+  // stored.
+  void take_tag(std::uint32_t tag) {
+    replies_.take_tag(tag);
+    asked_for_raw_ = true;
+    habits_.decodes = false;
+  }
   // Answers a request with an error.
   void reject(std::string_view error);
   // Reads that arrive from now on get a fresh allowance of patience.

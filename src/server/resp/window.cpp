@@ -31,7 +31,11 @@ Parsed Window::fill(std::string_view input) {
       if (count_ == 0) return parsed;
       break;
     }
-    requests_[count_] = {parsed.size, first_word, parser_.words().size() - first_word};
+    Request& request = requests_[count_] = {parsed.size, first_word, parser_.words().size() - first_word};
+    if (request.words > 1 && parser_.words()[first_word].starts_with('#')) {
+      request.sum = RequestSum::of(input);
+      if (request.sum) ++request.first_word, --request.words;
+    }
     input.remove_prefix(parsed.size);
   }
   return {Parsed::request, requests_[0].bytes};

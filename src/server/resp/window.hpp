@@ -3,6 +3,7 @@
 #include <array>
 #include <tidecast/reader.hpp>
 
+#include "base/resp_sums.hpp"
 #include "resp/parser.hpp"
 
 namespace tidecast::resp {
@@ -16,6 +17,8 @@ class Window {
 
   std::size_t requests() const { return count_; }
   std::size_t bytes(std::size_t index) const { return requests_[index].bytes; }
+  const std::optional<RequestSum>& sum(std::size_t index) const { return requests_[index].sum; }
+  // Without that of its sum.
   Words words(std::size_t index) const {
     return parser_.words().subspan(requests_[index].first_word, requests_[index].words);
   }
@@ -25,6 +28,7 @@ class Window {
     std::size_t bytes;
     std::size_t first_word;
     std::size_t words;
+    std::optional<RequestSum> sum;
   };
 
   Parser parser_;
