@@ -29,7 +29,9 @@ TEST(Plan, FollowsZipfWithAHotKeyOnTop) {
   EXPECT_NEAR(share_of_hottest({.keys = 10'000, .hot_share = 0.5}), 0.5 + 0.5 / harmonic, 0.004);
 }
 
-TEST(KeyText, IsSixteenBytes) { EXPECT_EQ(KeyText(0x09abcf12).view(), "tcbench:09abcf12"); }
+TEST(KeyText, IsSixteenBytes) {
+  EXPECT_EQ(KeyText(0x09abcf12).view(), std::string(simple_layout(0x09abcf12).prefix) + "09abcf12");
+}
 
 TEST(Schedule, StartsSilentAndARequestIsDueAtItsTime) {
   for (const bool sudden : {false, true}) {

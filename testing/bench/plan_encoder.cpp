@@ -14,26 +14,22 @@ void PlanEncoder::encode(Commands& out, std::uint64_t first, std::uint64_t last)
     }
     const std::span<const Leg> legs = plan_.write(lane_, index);
     const KeyNumber key = legs.front().key;
+    const RecordLayout& layout = simple_layout(key);
     switch (plan_.shape().workload) {
       case Workload::fields:
-        sender_.begin(out, 4, index);
-        out.word("PATCH");
-        out.word(KeyText(key).view());
-        out.number(Field::offset_in(key));
-        out.word(Field(key, {index}).view());
+        sender_.begin(out, layout.words_to_patch(), index);
+        layout.patch(out, KeyText(key).view(), Field(key, {index}).view());
         break;
       case Workload::records:
-        sender_.begin(out, 3, index);
-        out.word("PUT");
-        out.word(KeyText(key).view());
-        out.word(Record(Workload::records, key, {index}).view());
+        sender_.begin(out, layout.words_to_put(), index);
+        layout.put(out, KeyText(key).view(), Record(Workload::records, key, {index}).view());
         break;
       case Workload::fills:
         sender_.begin(out, 4 * kFillLegs, index);
         for (std::size_t leg = 0; leg < kFillLegs; ++leg) {
           out.word("ADD");
           out.word(KeyText(legs[leg].key).view());
-          out.number(Field::offset_in(legs[leg].key));
+          out.word("stamp");
           out.number(fill_delta(plan_, legs, index, leg));
         }
         break;
@@ -47,31 +43,28 @@ void PlanEncoder::trade(Commands& out, std::uint64_t index) {
   const std::span<const TradingDay::Leg> legs = day.write(lane_, index);
   const bool guarded = TradingDay::is_fill(legs);
   std::size_t words = guarded ? 4 : 0;
-  for (const TradingDay::Leg& leg : legs)
-    words += leg.verb == Verb::remove ? 2 : leg.verb == Verb::put ? 3 : 4;
+  for (const TradingDay::Leg& leg : legs) {
+    const RecordLayout& layout = trading_layout(day.key_of(leg, index));
+    words += leg.verb == Verb::remove  ? 2
+             : leg.verb == Verb::put   ? layout.words_to_put()
+             : leg.verb == Verb::patch ? layout.words_to_patch()
+                                       : 4;
+  }
   sender_.begin(out, words, index);
   for (const TradingDay::Leg& leg : legs) {
     const KeyNumber key = day.key_of(leg, index);
     const KeyText name = KeyText::varied(TradingDay::stored_under(key));
+    const RecordLayout& layout = trading_layout(key);
     switch (leg.verb) {
       case Verb::add:
       case Verb::rejected_add:
         out.word("ADD");
         out.word(name.view());
-        out.number(TradingRecord::stamp_offset(key));
+        out.word(layout.stamp_name(key % kMaxLanes));
         out.number(TradingRecord::stamp(index) - TradingRecord::stamp(day.previous(leg, index)));
         break;
-      case Verb::patch:
-        out.word("PATCH");
-        out.word(name.view());
-        out.number(TradingRecord::stamp_offset(key));
-        out.word(record_.make_patch(key, index));
-        break;
-      case Verb::put:
-        out.word("PUT");
-        out.word(name.view());
-        out.word(record_.make(key, {index, index, index}));
-        break;
+      case Verb::patch: layout.patch(out, name.view(), record_.make_patch(key, index)); break;
+      case Verb::put: layout.put(out, name.view(), record_.make(key, {index, index, index})); break;
       case Verb::remove:
         out.word("REMOVE");
         out.word(name.view());
@@ -82,7 +75,7 @@ void PlanEncoder::trade(Commands& out, std::uint64_t index) {
   const KeyNumber key = day.key_of(legs.front(), index);
   out.word("ATMOST");
   out.word(KeyText::varied(TradingDay::stored_under(key)).view());
-  out.number(TradingRecord::stamp_offset(key));
+  out.word(trading_layout(key).stamp_name(key % kMaxLanes));
   // The limit is exactly what the add leaves, so the guard itself checks what the primary computed.
   out.number(legs.front().verb == Verb::add ? TradingRecord::stamp(index) : -1);
 }

@@ -54,13 +54,10 @@ inline Field::Field(KeyNumber key, Stamp stamp) : size_(size_in(Workload::fields
   words_ = {static_cast<std::uint64_t>(stamp.packed()), seed, seed * 0x9e3779b97f4a7c15, seed * seed};
 }
 
-inline std::size_t Field::offset_in(KeyNumber key) {
-  constexpr std::uint64_t kPlaces = (kRecordBytes - kMostBytes) / 8 + 1;
-  return 8 * (((noise(key, 0) >> 32) * kPlaces) >> 32);
-}
+inline std::size_t Field::offset_in(KeyNumber key) { return simple_layout(key).head_bytes; }
 
 inline std::size_t Field::size_in(Workload workload, KeyNumber key) {
-  return workload == Workload::fields ? 8 + 8 * (noise(key, 0) % 4) : sizeof(std::int64_t);
+  return workload == Workload::fields ? simple_layout(key).field_bytes() : sizeof(std::int64_t);
 }
 
 [[gnu::always_inline]] inline std::optional<Stamp> Field::verify(Workload workload, KeyNumber key,

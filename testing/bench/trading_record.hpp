@@ -25,7 +25,7 @@ class TradingRecord {
   }
   static std::uint64_t index_in(std::int64_t stamp) { return stamp & ((std::int64_t{1} << kIndexBits) - 1); }
   static std::size_t stamp_offset(KeyNumber key) {
-    return 8 * (TradingDay::is_very_hot(key) ? key % kMaxLanes : (noise(key, 0) >> 20 & 0xff) * 20 / 256);
+    return TradingDay::is_very_hot(key) ? 8 * (key % kMaxLanes) : trading_layout(key).head_bytes;
   }
   static std::size_t bytes_sent(TradingDay::Verb verb, KeyNumber key, std::uint64_t index);
 
@@ -45,7 +45,7 @@ class TradingRecord {
   static constexpr std::size_t kMostBytes = 16 * 1024;
 
   static std::size_t size(KeyNumber key, std::uint64_t put);
-  static std::size_t patch_size(KeyNumber key) { return 16 + 8 * ((noise(key, 0) & 0xff) * 3 / 256); }
+  static std::size_t patch_size(KeyNumber key) { return trading_layout(key).field_bytes(); }
   void put_field(std::size_t at, KeyNumber key, const Version& version);
   std::string_view view(std::size_t size) const {
     return {reinterpret_cast<const char*>(words_.data()), size};

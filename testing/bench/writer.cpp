@@ -28,18 +28,25 @@ void Writer::watch_primary() {
   witness_.watch(pipe_.server().address, info.number("epoch"), info.text("cluster_id"));
 }
 
-std::uint64_t Writer::insist(std::initializer_list<std::string_view> command) {
+std::uint64_t Writer::insist(const std::vector<std::string>& command) {
   for (;; pipe_ = connect_to_primary(setup_.servers), watch_primary()) {
     try {
-      pipe_.command(command);
+      pipe_.begin(command.size());
+      for (const std::string& word : command) pipe_.word(word);
       const Reply& reply = pipe_.await();
       if (!reply.is_error()) return parse_integer(reply.text);
       if (!reply.text.starts_with("NOTPRIMARY") && !reply.text.starts_with("UNKNOWN"))
-        fail("the primary refused to claim or release the benchmark's name: {:?}", reply.text);
+        fail("the primary refused the benchmark's {}: {:?}", command[0], reply.text);
     } catch (const ConnectionLost&) {
       continue;
     }
   }
+}
+
+void Writer::declare(const RecordLayout& layout) {
+  std::vector<std::string> command = layout.words();
+  command.insert(command.begin(), "LAYOUT");
+  insist(command);
 }
 
 Sender Writer::claim() {

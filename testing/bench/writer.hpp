@@ -7,6 +7,7 @@
 #include "base/duty.hpp"
 #include "bench/evidence.hpp"
 #include "bench/pipe.hpp"
+#include "bench/record_layout.hpp"
 #include "bench/sender.hpp"
 #include "client/witness.hpp"
 
@@ -47,8 +48,9 @@ class Writer {
   // `repeatable`: whether a write with an unknown outcome may be sent again.
   Writer(Setup setup, bool repeatable);
 
-  // Takes a new name. Both are for while no write is unanswered.
+  // Takes a new name. All three are for while no write is unanswered.
   Sender claim();
+  void declare(const RecordLayout& layout);
   // Drops the name's record, which would never expire.
   void release(const Sender& sender) { insist({"RELEASE", sender.name, sender.claim}); }
 
@@ -64,7 +66,7 @@ class Writer {
  private:
   // Sends a command that is safe to send again. A node deals connections to its threads in turn, so a second
   // connection for each writer would leave every other thread idle.
-  std::uint64_t insist(std::initializer_list<std::string_view> command);
+  std::uint64_t insist(const std::vector<std::string>& command);
   bool send(Instant now, std::uint64_t due);
   bool receive(Instant now);
   void watch_primary();

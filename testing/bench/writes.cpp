@@ -16,7 +16,9 @@ class Loader final : public Writer {
  public:
   Loader(Setup setup, const Options& options, const TradingDay* day, std::span<const KeyNumber> keys)
       : Writer(std::move(setup), true), options_(options), day_(day), keys_(keys) {
-    if (options.valkey == Valkey::no) sender_ = claim();
+    if (options.valkey != Valkey::no) return;
+    for (const RecordLayout& layout : layouts_of(options.shape.workload)) declare(layout);
+    sender_ = claim();
   }
   void finish() override {
     if (sender_) release(*sender_);
@@ -28,18 +30,20 @@ class Loader final : public Writer {
   std::uint64_t room(std::uint64_t in_flight) const override { return std::min(kBatch, kWindow - in_flight); }
   void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override {
     for (std::uint64_t index = first; index <= last; ++index) {
-      const auto write = [&](std::initializer_list<std::string_view> words) {
-        sender_ ? sender_->begin(pipe, words.size(), index) : pipe.begin(words.size());
-        for (const std::string_view word : words) pipe.word(word);
-      };
       const KeyNumber key = keys_[index - 1];
+      const auto put = [&](const RecordLayout& layout, const KeyText& name, std::string_view value) {
+        if (!sender_) return pipe.command({"SET", name.view(), value});
+        sender_->begin(pipe, layout.words_to_put(), index);
+        layout.put(pipe, name.view(), value);
+      };
       if (!day_) {
-        write(
-            {sender_ ? "PUT" : "SET", KeyText(key).view(), Record(options_.shape.workload, key, {}).view()});
+        put(simple_layout(key), KeyText(key), Record(options_.shape.workload, key, {}).view());
       } else if (day_->starts_present(key)) {
-        write({"PUT", KeyText::varied(key).view(), record_.make(key, {})});
+        put(trading_layout(key), KeyText::varied(key), record_.make(key, {}));
       } else {
-        write({"REMOVE", KeyText::varied(key).view()});
+        sender_->begin(pipe, 2, index);
+        pipe.word("REMOVE");
+        pipe.word(KeyText::varied(key).view());
       }
     }
   }

@@ -140,8 +140,8 @@ def test_one_process_writes_while_another_reads_its_table(lab):
 
 def test_a_value_changed_behind_its_back_fails_the_run(lab):
     tidecast("bench", "--dir", lab.dir, "--keys", 20000, "--seconds", 0)
-    hottest = "tcbench:00000000"
-    lab.converge(lab.client().call("PUT", hottest, "x" * 400))
+    hottest = "tcacct3:00000000"
+    lab.converge(lab.client().call("PATCH", hottest, 0, "x"))
     result = tidecast("bench", "--dir", lab.dir, *LOAD, "--load", "none", check=False)
     assert result.returncode == 1
     findings = json.loads(result.stdout)["first_wrong_answers"]

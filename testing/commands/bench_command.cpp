@@ -32,7 +32,8 @@ void add_load(CLI::App& app, Options& options) {
                         {"trading", Workload::trading}},
                        "What a write changes (fields)");
   app.add_option("--keys", options.shape.keys,
-                 "Records, named tcbench:HEX or tcb:HEX..., which are overwritten")
+                 "Records, whose names start with tcacct0: to tcacct3:, tc0: to tc2: or tch:, and which are "
+                 "overwritten")
       ->check(CLI::Range(1, 1'000'000'000));
   app.add_option("--writes", options.writes, "Writes a second")->check(real_range(0.0, 1e8));
   app.add_option("--idle-writes", options.idle_writes,

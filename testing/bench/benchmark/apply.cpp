@@ -22,10 +22,10 @@ Log decide(const Plan& plan) {
   writes::Batch batch;
   for (std::size_t index = 0; index < kSlices * kBatchesPerSlice; ++index) {
     source.generate(index);
-    source.parse(batch.requests);
+    source.parse(batch);
     batch.draft.make(node.table(), batch.requests);
     batch.outcomes.clear();
-    node.queue.push({batch.requests, batch.draft}, batch.outcomes);
+    node.queue.push(batch.to_decide(), batch.outcomes);
     while (node.queue.work() == 0) continue;
     log::Record record = node.log_next(kBatchWrites);
     record.header.size = sizeof record.header + record.body.size();

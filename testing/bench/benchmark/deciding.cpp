@@ -42,7 +42,7 @@ class Primary {
       batch.origin = &origins_[drafted_ % origins_.size()];
       batch.origin->id = 1 + drafted_ % origins_.size();
       source_.generate(drafted_++);
-      source_.parse(batch.requests);
+      source_.parse(batch);
       batch.draft.make(node_.table(), batch.requests);
       batch.outcomes.assign(batch_writes_, {});  // So that this core has its lines.
       batch.outcomes.clear();

@@ -27,12 +27,13 @@ Buffer clauses_of(const Plan& plan, std::size_t lane) {
   Commands command;
   resp::Parser parser;
   resp::WriteBuilder builder;
+  const layouts::Layouts layouts = declared(plan.shape().workload);
   Buffer clauses;
   for (std::uint64_t index = 1; index <= kWrites; ++index, command.clear(), parser.clear()) {
     encoder.encode(command, index, index);
     parser.parse(command.queued());
     resp::WriteBuilder::Tally tally;
-    append(clauses, builder.encode(parser.words().subspan(1), tally, {}));
+    append(clauses, builder.encode(parser.words().subspan(1), tally, {}, layouts));
   }
   return clauses;
 }
@@ -44,14 +45,31 @@ void submit(Client& client, Write& write, std::size_t in_flight) {
     require(client.next().status <= Outcome::Status::guard_failed, "each write is decided");
 }
 
+// The fields that those bytes of a record hold, valid until the thread's next call.
+Write::Values fields_in(const layouts::Layout& layout, std::uint32_t offset, std::string_view bytes) {
+  thread_local std::vector<NamedValue> values;
+  values.clear();
+  for (const layouts::Field* field = layout.field_over(offset); !bytes.empty(); ++field) {
+    const std::string_view range = bytes.substr(0, field->size);
+    field->type == layouts::Type::integer ? values.emplace_back(field->name, field->in_range(range)->number)
+                                          : values.emplace_back(field->name, range);
+    bytes.remove_prefix(range.size());
+  }
+  return values;
+}
+
 void send_all(Bytes clauses, Client& client) {
+  const layouts::Layouts layouts = declared(Workload::trading);
   Write write;
   for (std::size_t left = kWrites; const writes::EncodedClause clause : writes::EncodedClauses(clauses)) {
+    const layouts::Layout* const layout = layouts.of_key(clause.key());
+    const auto name = [&] { return std::string_view(layout->field_over(clause.offset())->name); };
+    const auto fields = [&] { return fields_in(*layout, clause.offset(), to_text(clause.bytes())); };
     switch (clause.verb()) {
-      case writes::Verb::add: write.add(clause.key(), clause.offset(), clause.number()); break;
-      case writes::Verb::at_most: write.at_most(clause.key(), clause.offset(), clause.number()); break;
-      case writes::Verb::patch: write.patch(clause.key(), clause.offset(), to_text(clause.bytes())); break;
-      case writes::Verb::put: write.put(clause.key(), to_text(clause.bytes())); break;
+      case writes::Verb::add: write.add(clause.key(), name(), clause.number()); break;
+      case writes::Verb::at_most: write.at_most(clause.key(), name(), clause.number()); break;
+      case writes::Verb::patch: write.patch_fields(clause.key(), fields()); break;
+      case writes::Verb::put: write.put_fields(clause.key(), fields()); break;
       case writes::Verb::remove: write.remove(clause.key()); break;
       default: require(clause.verb() == writes::Verb::once, "the library adds the only other clause");
     }
@@ -81,11 +99,19 @@ void time_clients(const Plan& plan, std::size_t count, const std::string& server
 
 void time_with_cluster(const Plan& plan, std::size_t count, const std::string& server) {
   Client loader({.servers = {server}, .name = "library-loader"});
+  const layouts::Layouts layouts = declared(Workload::trading);
+  for (const layouts::Layout& layout : layouts.all()) {
+    const std::vector<std::string> words = layout.words();
+    loader.declare(words[0], fmt::to_string(fmt::join(words.begin() + 1, words.end(), " ")));
+  }
   Write write;
   TradingRecord record;
   for (KeyNumber key = 0; key < plan.shape().keys; ++key) {
-    if (plan.day()->starts_present(key))
-      submit(loader, write.put(plan.name(key).view(), record.make(key, {})), kInFlight);
+    if (!plan.day()->starts_present(key)) continue;
+    const KeyText name = plan.name(key);
+    submit(loader,
+           write.put_fields(name.view(), fields_in(*layouts.of_key(name.view()), 0, record.make(key, {}))),
+           kInFlight);
   }
   submit(loader, write.put("library-loaded", ""), 0);
   time_clients(plan, count, server);

@@ -11,7 +11,8 @@ namespace tidecast::bench {
 // A workload's batches, as the client threads make them.
 class Source {
  public:
-  Source(const Plan& plan, std::size_t batch_writes) : writes_(batch_writes) {
+  Source(const Plan& plan, std::size_t batch_writes)
+      : writes_(batch_writes), layouts_(declared(plan.shape().workload)) {
     for (std::size_t lane = 0; lane < plan.shape().lanes; ++lane)
       encoders_.push_back(encoder_for(plan, lane));
   }
@@ -22,14 +23,16 @@ class Source {
     encoders_[batch % encoders_.size()].encode(commands_, before + 1, before + writes_);
   }
 
-  void parse(Buffer& requests) {
+  void parse(writes::Batch& batch) {
+    batch.basis = writes::Basis(layouts_);
+    Buffer& requests = batch.requests;
     requests.clear();
     for (std::string_view input = commands_.queued(); !input.empty();) {
       window_.fill(input);
       for (std::size_t index = 0; index < window_.requests(); ++index) {
         const resp::Words words = window_.words(index);
         resp::WriteBuilder::Tally tally;
-        append(requests, builder_.encode(words.subspan(1), tally, {}));
+        append(requests, builder_.encode(words.subspan(1), tally, {}, layouts_));
         input.remove_prefix(window_.bytes(index));
       }
     }
@@ -37,6 +40,7 @@ class Source {
 
  private:
   const std::size_t writes_;
+  const layouts::Layouts layouts_;
   std::deque<PlanEncoder> encoders_;
   Commands commands_;
   resp::Window window_;
