@@ -16,7 +16,6 @@ std::uint64_t change_layout(Cluster& cluster, std::string_view words, Duration t
     try {
       Connection primary = search.connect_to_primary(deadline);
       cluster.bind(primary);
-      primary.tag_replies();
       primary.set_timeout(timeout);  // The node is silent while it scans its table.
       primary.queue_words(command);
       const Reply& reply = primary.receive([&](Duration silence) { return search.on_silence(silence); });
