@@ -61,7 +61,7 @@ def test_a_paced_load_is_whole_and_never_early(lab):
     began = time.monotonic()
     tidecast("bench", "--dir", lab.dir, "--keys", 2000, "--seconds", 0, "--load-rate", 2000)
     assert time.monotonic() - began >= 1
-    assert int(lab.info(0)["keys"]) == 2000
+    assert int(lab.info(0)["keys"]) == 2000 + 1  # With the layouts.
 
 
 @pytest.mark.parametrize("event, counter", [
