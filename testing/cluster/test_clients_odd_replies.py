@@ -4,6 +4,7 @@ import threading
 from contextlib import suppress
 
 import pytest
+from sums import summed_reply
 from tidecast import Client, Error, Refused, Status, Unavailable, Write
 
 
@@ -26,9 +27,9 @@ def node():
         def handle(self):
             with suppress(OSError):
                 while count := self.rfile.readline():
-                    verb, *words = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
-                                    for _ in range(int(count[1:]))]
-                    self.wfile.write((bulk(*words) if verb == b"ECHO" else server.replies[verb]) + b"\r\n")
+                    tag, verb, *_ = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                                     for _ in range(int(count[1:]))]
+                    self.wfile.write(summed_reply(server.replies[verb] + b"\r\n", int(tag[1:9], 16)))
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
         server.replies, server.daemon_threads = dict(USUAL), True

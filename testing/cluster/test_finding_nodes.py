@@ -13,6 +13,7 @@ from callers import CALLERS, KEY, PATTERN, Client, unless_refused
 from cluster import STEADY
 from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 from relay import Relay
+from sums import forged
 from test_sites import put_at_both, site, start_sites, status  # noqa: F401
 
 pytestmark = NEEDS_ROOT
@@ -156,7 +157,8 @@ def test_a_listed_node_refuses_the_login(sites, table):
     stale = table.relay(live, 5)
     table.add_all([stale.address, live.address(0), warm.address(5)], "login")
     table.expect_service(live)
-    stale.on_request = lambda link, _: link.client.sendall(b"-WRONGPASS invalid username-password pair\r\n")
+    stale.on_request = lambda link, data: link.client.sendall(
+        forged(b"-WRONGPASS invalid username-password pair\r\n", data))
     stale.cut()
     table.expect_service(live)
 
