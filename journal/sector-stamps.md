@@ -49,3 +49,11 @@ This is the log thread's CPU time to encode and check one batch from a ring of 3
 
 The first try lost its time in the copy, because GCC turns a `memcpy` of 504 bytes into `rep movsq`. The C library's `memmove` does better.
 ISA-L sums 504 bytes in 34 ns, and 512 in 15 ns, and XXH3 took 83 ns. Summing the whole copied sector would thus save 3% of a core at 800 MB/s, but would vouch for the copy and not for the source, so it was not built.
+
+`disk_benchmark FOLDER 100000 400 RATE 2s` ran alternately on both builds, on a machine with a load of 75 to 150 and a disk that others shared. The stamps' medians are worse, but the runs of one build differ by more than the builds do. So these figures neither show a cost nor rule one out, and should be taken again on a quiet disk.
+
+| | 0.8.0 | Stamps |
+|---|---|---|
+| Top rate, MB/s | 411; 434; 465; 379; 330; 263; 366; 323; 374 | 363; 434; 309; 381; 328; 293; 258; 303; 334 |
+| Median wait at 20 MB/s, ms | 2.9; 3.2; 3.1 | 4.4; 3.4; 4.5 |
+| Restart after the top rate, s | 1.0 to 3.3 | 1.1 to 2.5 |

@@ -1,6 +1,6 @@
 # K904: with `last-batch` gone, damage to a confirmed write passed for a torn one
 
-Status: open.
+Status: limit.
 
 ## Found by
 
