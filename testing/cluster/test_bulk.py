@@ -287,7 +287,7 @@ def test_changes_shows_each_write_with_its_client(lab):
     client = lab.client()
     client.claim_of("desk")
     first = client.call("PUT", "a\n", b"\0" * 8)
-    client.call(*client.once("desk", 1), "ADD", "a\n", 0, 5, "REMOVE", "a\n")
+    client.call(*client.once("desk", 1), "PATCH", "a\n", 0, "x", "REMOVE", "a\n")
     client.send(*client.once("desk", 2), "PATCH", "a\n", 0, "x")
     eventually(lambda: len(changes(lab, first)) == 3)
     put, add, guard = changes(lab, first)

@@ -22,6 +22,7 @@ def numbers(*arguments):
 
 def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
     call, server = lab.client().call, ("--server", lab.address(5))
+    call("LAYOUT", "limit:?", "INT")
     lab.converge(call("WRITE", "PUTINT", "limit:4", 100, "PUTINT", "limit:42", 7))
     back_up(lab, tmp_path / "backup")
     call(*lab.client().once("c", 1), "ADD", "limit:4", 0, -350, "PUT", "digits", "10000000")
@@ -56,6 +57,7 @@ def test_keys_and_prefixes_add_up(lab):
 def test_whole_values_are_shown_after_the_capacity_has_risen(start_lab, tmp_path):
     lab = start_lab(5, memory="2MiB", settings={"storage.retain_log": "64MiB"})
     server = ("--server", lab.address(5))
+    lab.client().call("LAYOUT", "limit:?", "INT")
     lab.converge(lab.client().call(*lab.client().once("desk", 1), "PUTINT", "limit:7", 0))
     back_up(lab, tmp_path / "backup")
     for node in range(6):

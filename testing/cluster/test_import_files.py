@@ -75,6 +75,7 @@ def test_a_pipe_needs_its_number_of_rows_and_a_doubtful_file_stores_nothing(lab,
 def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
     book = "key, value_int64\rlimit:42, 5\rexposure:42, -3\rlimit:42, 10000000\r"
     server = ["--server", lab.address(5)]
+    tidecast("layout", "declare", "limit:? INT", "exposure:? INT", *server)
     short = tidecast("import", "-", "--rows", 4, *server, input=book, check=False)
     assert "it should have 4 rows" in short.stderr
     result = tidecast("import", "-", "--rows", 3, *server, input=book)

@@ -12,6 +12,7 @@ RESERVE = "DEFAULTINT exposure:42 0 ADD exposure:42 0 250 ATMOSTKEY exposure:42 
 
 
 def import_half(lab):
+    on(lab, "layout", "declare", "limit:? INT", "exposure:? INT")
     stopped = on(lab, "import", "-", "--rows", 2, input=HALF, check=False)
     assert stopped.returncode == 1
     lab.converge()
@@ -90,7 +91,7 @@ def test_an_import_that_stops_before_its_first_row_changes_nothing(lab, tmp_path
 
 
 def test_a_small_import_is_never_unfinished(lab):
-    first = lab.client().call("PUT", "earlier", "kept")
+    first = lab.client().call("LAYOUT", "limit:?", "INT")
     on(lab, "import", "-", "--rows", 1, input=HALF)
     written = str(changes(lab, first))
     assert "limit:42" in written and "loading" not in written

@@ -33,10 +33,11 @@ Rows read(Bytes contents) {
 bool run(Bytes input) {
   const Rows rows = read(input);
   if (rows.empty()) return false;
-  std::string csv = bulk::csv_header({.rows = rows.size()});
+  const bulk::CsvColumns columns;
+  std::string csv = columns.header({.rows = rows.size()});
   std::string json;
   for (const auto& [key, value] : rows) {
-    bulk::append_csv_row(csv, {key, value});
+    columns.append_row(csv, {key, value});
     bulk::append_json_row(json, {key, value});
   }
   require(read(to_bytes(csv)) == rows && read(to_bytes(json)) == rows, "an export imports as it was");
@@ -44,9 +45,15 @@ bool run(Bytes input) {
 }
 
 Seeds seeds() {
-  return {buffer_of("key,value\r\na,\"b\"\",c\"\n"), buffer_of("key_base64,value_base64\nYQ==,Yg==\n"),
-          buffer_of("key_escaped,value_escaped\n'=a,base64:/w==\nk,v\n"),
-          buffer_of("{\"key\":\"a\\u00e9\",\"value_base64\":\"/w==\"}\n{\"key\":\"b\",\"value\":\"c\"}\n")};
+  return {
+      buffer_of("key,value\r\na,\"b\"\",c\"\n"),
+      buffer_of("key_base64,value_base64\nYQ==,Yg==\n"),
+      buffer_of("key_escaped,value_escaped,n,t,tidecast_export version=4 rows=1,layout a:? n INT t TEXT "
+                "4\na:1,,-5,x\n"),
+      buffer_of(
+          R"({"export":{"version":4,"rows":1,"layouts":["a:? n INT b BYTES"]},"key":"a:1","fields":{"n":5,"b":{"base64":"/w=="}}})"),
+      buffer_of("key_escaped,value_escaped\n'=a,base64:/w==\nk,v\n"),
+      buffer_of("{\"key\":\"a\\u00e9\",\"value_base64\":\"/w==\"}\n{\"key\":\"b\",\"value\":\"c\"}\n")};
 }
 
 }  // namespace

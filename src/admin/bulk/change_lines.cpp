@@ -1,5 +1,7 @@
 #include "bulk/change_lines.hpp"
 
+#include <fmt/ranges.h>
+
 #include <map>
 
 #include "base/cluster_id.hpp"
@@ -26,21 +28,53 @@ bool failed(const writes::Write& write) {
   return write.once && write.once->reason != writes::GuardReason::none;
 }
 
-// Values have no types. These are the ones that guards and ADD would take for an integer.
+// With no layout, a value has no type. These are the ones that may be integers of an earlier release.
 std::optional<std::int64_t> as_int64(std::string_view bytes) {
   if (bytes.size() != sizeof(std::int64_t)) return std::nullopt;
   const auto number = load<std::int64_t>(to_bytes(bytes).data());
   return is_integer(number) ? std::optional(number) : std::nullopt;
 }
 
-std::string readable(std::string_view bytes) {
-  const auto number = as_int64(bytes);
-  return number ? std::to_string(*number) : quote(bytes);
+std::optional<std::int64_t> as_int64(const Layout* layout, const Piece& piece) {
+  const layouts::Field* const field = layout ? layout->field_over(piece.offset.value_or(0)) : nullptr;
+  const bool is_number = field && field->type == layouts::Type::integer && piece.value_of(*field);
+  return !layout || is_number ? as_int64(piece.bytes) : std::nullopt;
 }
 
-void append_json_value(std::string& to, std::string_view name, std::string_view bytes) {
-  append_json_field(to += ',', name, bytes);
-  if (const auto number = as_int64(bytes)) to += fmt::format(R"(,"{}_int64":{})", name, *number);
+Piece piece_of(const writes::Change& change) {
+  return {to_text(change.bytes),
+          change.kind == ChangeKind::patch ? std::optional(change.offset) : std::nullopt};
+}
+
+std::string readable(const Layout* layout, const Piece& piece) {
+  if (!layout || layout->is_one_number()) {
+    const auto number = as_int64(layout, piece);
+    return (piece.offset ? std::to_string(*piece.offset) + " " : "") +
+           (number ? std::to_string(*number) : quote(piece.bytes));
+  }
+  std::string text;
+  for (const layouts::Field& field : layout->fields()) {
+    if (const std::optional<layouts::Value> value = piece.value_of(field)) {
+      const bool is_number = field.type == layouts::Type::integer;
+      text +=
+          fmt::format(" {}={}", field.name, is_number ? std::to_string(value->number) : quote(value->bytes));
+    } else if (const auto [bytes, start] = piece.part_of(field); !bytes.empty()) {
+      text += fmt::format(" {}+{}={}", field.name, start, quote(bytes));
+    }
+  }
+  return "{" + text.erase(0, 1) + "}";
+}
+
+void append_json_value(std::string& to, std::string_view name, const Layout* layout, const Piece& piece) {
+  append_json_field(to += ',', name, piece.bytes);
+  if (const auto number = as_int64(layout, piece)) to += fmt::format(R"(,"{}_int64":{})", name, *number);
+  if (!layout) return;
+  append_json_fields(to += ',', name == "value" ? "fields" : fmt::format("{}_fields", name), *layout, piece);
+  std::vector<std::string_view> partly;
+  for (const layouts::Field& field : layout->fields()) {
+    if (!piece.part_of(field).first.empty()) partly.emplace_back(field.name);
+  }
+  if (!partly.empty()) to += fmt::format(R"(,"partly":["{}"])", fmt::join(partly, "\",\""));
 }
 
 using Value = std::optional<std::string>;
@@ -48,6 +82,7 @@ using Value = std::optional<std::string>;
 // A change to print. The values are the key's whole one before and after it, if those are known.
 struct Shown {
   const writes::Change& change;
+  const Layout* layout;
   std::optional<std::pair<Value, Value>> values;
 };
 
@@ -85,15 +120,16 @@ void append_text(std::string& to, const writes::Write& write, std::span<const Sh
   }
   if (!write.user.empty()) to.append(" by ").append(quote(write.user));
   if (failed(write)) to += fmt::format(" guard {} {}", write.once->clause, writes::name(write.once->reason));
-  for (const auto& [change, values] : shown) {
+  for (const auto& [change, layout, values] : shown) {
     to.append(" ").append(name_of(change)).append(" ").append(quote(change.key));
     if (values) {
-      const auto whole = [](const Value& value) { return value ? readable(*value) : "-"; };
+      const auto whole = [layout = layout](const Value& value) {
+        return value ? readable(layout, {*value}) : "-";
+      };
       to.append(" ").append(whole(values->first)).append(" -> ").append(whole(values->second));
       continue;
     }
-    if (change.kind == ChangeKind::patch) to.append(" ").append(std::to_string(change.offset));
-    if (has_bytes(change)) to.append(" ").append(readable(to_text(change.bytes)));
+    if (has_bytes(change)) to.append(" ").append(readable(layout, piece_of(change)));
   }
 }
 
@@ -108,14 +144,14 @@ void append_json(std::string& to, const writes::Write& write, std::span<const Sh
                       writes::name(write.once->reason));
   }
   to += R"(,"changes":[)";
-  for (const auto& [change, values] : shown) {
+  for (const auto& [change, layout, values] : shown) {
     if (to.back() != '[') to += ',';
     to.append(R"({"op":")").append(name_of(change)).append("\",");
     append_json_field(to, change.names_client() ? "client" : "key", change.key);
     if (change.kind == ChangeKind::patch) to.append(R"(,"offset":)").append(std::to_string(change.offset));
-    if (has_bytes(change)) append_json_value(to, "value", to_text(change.bytes));
-    if (values && values->first) append_json_value(to, "before", *values->first);
-    if (values && values->second) append_json_value(to, "after", *values->second);
+    if (has_bytes(change)) append_json_value(to, "value", layout, piece_of(change));
+    if (values && values->first) append_json_value(to, "before", layout, {*values->first});
+    if (values && values->second) append_json_value(to, "after", layout, {*values->second});
     to += '}';
   }
   to += ']';
@@ -147,10 +183,20 @@ std::string describe(const Mark& mark, bool as_json) {
 
 }  // namespace
 
-void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
+void pass_over(const log::Record& record, const LineStyle& style, LayoutHistory& history) {
+  history.enter(record.header);
+  writes::for_each_write(record, [&](const writes::Write& write) {
+    if (!style.left_out.contains(write.sequence)) history.take(write);
+  });
+}
+
+void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style,
+                         LayoutHistory& history) {
   const auto& [from, until, filter, as_json, before, doubts, left_out, is_uncommitted, marker] = style;
   const log::RecordHeader& header = record.header;
-  if (header.count == 0 || header.last() < from || header.first() > until) return;
+  if (header.count == 0 || header.last() < from || header.first() > until)
+    return pass_over(record, style, history);
+  history.enter(header);
   const std::string time = format_time(header.unix_ns);
   const std::string stamp =
       as_json ? fmt::format(R"(,"time":"{}","epoch":{})", time, header.epoch.value) : " " + time;
@@ -171,11 +217,12 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
   writes::for_each_write(record, [&](const writes::Write& write) {
     shown.clear();
     const bool is_left_out = left_out.contains(write.sequence);
+    if (!is_left_out) history.take(write);
     for (const writes::Change& change : write.changes) {
       if (change.names_client() ? !filter.is_open() : !filter.admits(change.key)) continue;
-      shown.push_back({change, values && !is_left_out && !change.names_client()
-                                   ? std::optional(values->apply(change))
-                                   : std::nullopt});
+      shown.push_back({change, change.names_client() ? nullptr : history.of(change.key, write.sequence),
+                       values && !is_left_out && !change.names_client() ? std::optional(values->apply(change))
+                                                                        : std::nullopt});
     }
     if (write.sequence < from || write.sequence > until || (shown.empty() && !filter.is_open())) return;
     append_line(write.sequence, [&] {

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "bulk/layout_history.hpp"
 #include "disk/doubts.hpp"
 #include "table/table.hpp"
 #include "writes/changes.hpp"
@@ -41,6 +42,10 @@ struct LineStyle {
   Marker marker;                // It may be empty.
 };
 
-void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);
+// `history` follows the record, and gives the names of fields.
+void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style,
+                         LayoutHistory& history);
+// The same for a record that is not to be shown.
+void pass_over(const log::Record& record, const LineStyle& style, LayoutHistory& history);
 
 }  // namespace tidecast::bulk

@@ -6,6 +6,7 @@
 #include "base/say.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/log_tail.hpp"
+#include "bulk/primary.hpp"
 #include "client/choice.hpp"
 #include "disk/misfit_note.hpp"
 #include "disk/recovery.hpp"
@@ -63,17 +64,31 @@ struct Book {
   writes::Plan plan;
 };
 
+struct Replayed {
+  std::set<Sequence> misfits;
+  LayoutsAt layouts;
+};
+
 // A voter notes a misfit only once it has a sound table again, and it may have stopped before that.
-std::set<Sequence> misfits_in(const std::filesystem::path& path, disk::Contents& voter) try {
+Replayed replay(const std::filesystem::path& path, disk::Contents& voter) try {
   const disk::Folder folder(path, disk::Folder::Access::read);
   const log::Point end = voter.find_end();
   const std::uint64_t saved = voter.has_checkpoint() ? disk::SnapshotFile(folder.checkpoint()).capacity() : 0;
   table::Table table(std::max<std::uint64_t>({end.capacity, saved, log::kMaxRecordBytes}));
   disk::replay_to(folder, voter.catalog, table, end.position);
-  return writes::left_out_of(table);
+  return {writes::left_out_of(table), {layouts_in(table), end.sequence}};
 } catch (const std::runtime_error& error) {
   say("the folder does not load, so only the misfits that its voter noted are marked: {}\n", error.what());
-  return disk::noted_misfits(path);
+  return {.misfits = disk::noted_misfits(path)};
+}
+
+// Only a live site gives them. Without them, the log itself may still show some.
+LayoutsAt present_layouts(client::Cluster cluster) try {
+  return ask_primary(cluster, Clock::now() + 3s, [](client::Connection& primary) {
+    return primary.site().is_live ? read_layouts(primary) : LayoutsAt{};
+  });
+} catch (const Error&) {
+  return {};
 }
 
 // Without a cluster to stay with, the first of several servers to name one would win, even a drill.
@@ -146,6 +161,7 @@ class Printer {
     disk::SnapshotFile file(options_.backup);
     disk::Contents* voter = stored_ ? stored_->voter() : nullptr;
     reached_ = book_.emplace(file, voter ? &voter->catalog : nullptr).point.sequence;
+    history_ = LayoutHistory({layouts_in(*book_->table), reached_});
     if (!stored_ || !book_->cluster || stored_->cluster() == book_->cluster) return;
     if (voter || stored_->cluster()) fail("{} and the backup are of different clusters", stored_->name());
     stored_->expect_to_match(*book_->table, book_->point, book_->cluster, options_.log_cluster);
@@ -201,7 +217,11 @@ class Printer {
     style_.doubts = stored_->doubts(reached_);
     if (stored_->voter()) {
       committed_ = disk::last_committed(*stored_->voter());
-      if (!book_) style_.left_out = misfits_in(options_.log, *stored_->voter());
+    }
+    if (stored_->voter() && !book_) {
+      Replayed replayed = replay(options_.log, *stored_->voter());
+      style_.left_out = std::move(replayed.misfits);
+      history_ = LayoutHistory(std::move(replayed.layouts));
     }
     const auto visit = [&](const log::Record& record) {
       take(record);
@@ -241,6 +261,10 @@ class Printer {
   }
 
   void read_cluster() {
+    if (!book_) {
+      history_ = LayoutHistory(present_layouts(
+          options_.promoted.empty() ? **contacts_ : client::Cluster(options_.promoted, options_.access)));
+    }
     TailOptions tail{.from = first_to_read(),
                      .until = style_.until,
                      .follow = options_.follow,
@@ -390,8 +414,11 @@ class Printer {
     if (book_) style_.before = book_->table.get();
     if (timing == Timing::early) late_lines_.clear();
     if (timing == Timing::within) text_ += std::exchange(late_lines_, {});
-    if (timing != Timing::early)
-      append_change_lines(timing == Timing::late ? late_lines_ : text_, record, style_);
+    if (timing == Timing::early) {
+      pass_over(record, style_, history_);
+    } else {
+      append_change_lines(timing == Timing::late ? late_lines_ : text_, record, style_, history_);
+    }
     if (book_) book_->apply(record);
     reached_ = std::max(reached_, record.header.last());
   }
@@ -402,6 +429,7 @@ class Printer {
   std::optional<Contacts> contacts_;
   std::optional<Book> book_;
   LineStyle style_;
+  LayoutHistory history_;
   Sequence reached_;
   Sequence committed_{UINT64_MAX};                  // Only a voter's folder holds later writes.
   std::optional<log::RecordHeader> last_;           // From the cluster.

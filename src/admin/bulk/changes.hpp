@@ -24,6 +24,7 @@ struct ChangesOptions {
   KeyFilter filter;
   bool as_json = false;
   Marker marker;
+  std::vector<std::string> promoted;  // Nodes of the site that took over, whose layouts name the fields.
 };
 
 // Prints each write once and in order. Throws if it cannot show the whole range.

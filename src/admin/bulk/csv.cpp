@@ -15,6 +15,11 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr std::string_view kBase64Prefix = "base64:";
+constexpr std::string_view kFieldPrefix =
+    "field:";  // Before the title of a field that is called like a column.
+constexpr std::string_view kLayoutPrefix = "layout ";
+// A spreadsheet keeps 15 digits.
+constexpr std::int64_t kLeastRounded = 1'000'000'000'000'000;
 constexpr std::string_view kDigest = " digest=";
 // Spreadsheets in East Asian locales take the full-width and small forms for the plain signs.
 constexpr auto kFormulaStarts =
@@ -41,7 +46,7 @@ bool is_ascii(std::string_view text) {
   return (bits & 0x8080808080808080) == 0;
 }
 
-enum class Encoding { text, escaped, base64, int64 };
+enum class Encoding { text, escaped, base64, int64, bytes };  // The last is text, or base64 after its prefix.
 struct Title {
   std::string_view name;
   Encoding encoding;
@@ -87,19 +92,25 @@ class Column {
     return true;
   }
 
+  static Column of_field(std::size_t at, Encoding encoding) {
+    Column column;
+    column.index = at;
+    column.title_.encoding = encoding;
+    return column;
+  }
+
   bool is_titled(const Cell& cell) const { return without_byte_order_mark(cell.text) == title_.name; }
   bool is_text() const { return title_.encoding == Encoding::text; }
   bool is_escaped() const { return title_.encoding == Encoding::escaped; }
 
   std::string_view decode(const Cell& cell, Spaces spaces) {
     if (title_.encoding == Encoding::base64) return decode_base64(cell.trimmed(), decoded_);
-    if (title_.encoding == Encoding::int64) return decode_int64(cell.trimmed(), decoded_);
     if (cell.padded && spaces == Spaces::as_header) {
       fail("{} has spaces around it, and the header has none: give --spaces trim or --spaces keep",
            excerpt(cell.text));
     }
     const std::string_view text = spaces == Spaces::trim ? cell.trimmed() : cell.text;
-    if (is_escaped() && text.starts_with(kBase64Prefix))
+    if ((is_escaped() || title_.encoding == Encoding::bytes) && text.starts_with(kBase64Prefix))
       return decode_base64(text.substr(kBase64Prefix.size()), decoded_);
     if (!is_ascii(text) && !simdjson::validate_utf8(text)) {
       fail("{} is not UTF-8: save the file as UTF-8, or use a base64 column", excerpt(text));
@@ -122,17 +133,23 @@ char separator_of(std::string_view header) {
 
 class CsvParser : public RowParser {
  public:
-  CsvParser(std::string_view header, char separator, Lines& lines, Spaces spaces)
-      : splitter_(separator, spaces == Spaces::keep), spaces_(spaces) {
+  CsvParser(std::string_view header, char separator, Lines& lines, const ReadOptions& options)
+      : RowParser(options.layouts),
+        splitter_(separator, options.spaces == Spaces::keep),
+        spaces_(options.spaces) {
     if (lines.is_unterminated() && header.starts_with("key_escaped"))
       fail("the file is cut short, inside its header");
     splitter_.split(header, lines);
     for (const Cell& cell : splitter_.cells()) {
-      if (cell.padded && spaces == Spaces::as_header) spaces_ = Spaces::trim;
-      if (!cell.trimmed().empty()) add_column(cell);
-      ++width_;
+      if (cell.padded && options.spaces == Spaces::as_header) spaces_ = Spaces::trim;
+      titles_.emplace_back(cell.trimmed());
+      if (is_filled(cell)) add_column(cell, titles_.size() - 1);
     }
-    if (!key_.index || !(value_.index || number_.index)) fail("a column is missing: {}", kHeaderFirst);
+    if (!key_.index && !named_.empty())
+      fail("unexpected column {}, and none is called key: {}", excerpt(named_[0].name), kHeaderFirst);
+    if (!key_.index || !(value_.index || number_.index || !named_.empty()))
+      fail("a column is missing: {}", kHeaderFirst);
+    match_fields();
   }
 
   std::optional<Row> parse(std::string_view line, Lines& lines) override {
@@ -142,63 +159,185 @@ class CsvParser : public RowParser {
     if (filled == 0) return std::nullopt;
     // An export that states no digest is older, and can hold other titles than its own as data.
     if ((!stated_rows() || stated_digest()) && is_header(cells)) fail("{}", kSecondHeader);
-    if (cells.size() != width_ && cells.size() != manifest_index_)
-      fail("the row has {} cells, and the header has {}", cells.size(), manifest_index_.value_or(width_));
-
-    const Cell& key = cells[*key_.index];
-    Column& column = !value_.index || (number_.index && is_filled(cells[*number_.index])) ? number_ : value_;
-    const Cell& value = cells[*column.index];
-    if (key_.is_titled(key) && column.is_titled(value)) fail("{}", kSecondHeader);
-    if (!is_filled(key)) fail("the key is empty");
-    if (filled > (is_filled(value) ? 2 : 1)) {
-      const bool has_both = value_.index && &column == &number_ && is_filled(cells[*value_.index]);
-      fail("{}", has_both ? "both value columns are filled" : "a column with no name holds data");
+    if (cells.size() != titles_.size() && cells.size() != manifest_index_) {
+      fail("the row has {} cells, and the header has {}", cells.size(),
+           manifest_index_.value_or(titles_.size()));
     }
-    const Row row{key_.decode(key, spaces_), column.decode(value, spaces_)};
-    const bool is_exact = spaces_ == Spaces::keep;
-    if (key_.is_text() && !is_exact) check_edges(row.key);
-    const bool looks_empty =
-        value.text.empty() || (!is_exact && (column.is_text() ? is_blank(row.value) : !is_filled(value)));
-    // A writer that quotes every cell means nothing by quoting an empty one.
-    const bool is_meant =
-        value.quoted && !(number_.index && value.text.empty() && cells[*number_.index].quoted);
-    if (looks_empty && !is_meant)
-      fail("the row has no value: to store empty text, write \"\" in that cell alone");
-    return row;
+    const Cell& key_cell = cells[*key_.index];
+    if (key_.is_titled(key_cell) && repeats_titles(cells)) fail("{}", kSecondHeader);
+    if (!is_filled(key_cell)) fail("the key is empty");
+    const std::string_view key = key_.decode(key_cell, spaces_);
+    if (key_.is_text() && spaces_ != Spaces::keep) check_edges(key);
+    const Layout* const layout = maker().begin(key);
+    return layout ? take_fields(*layout, cells, filled - 1, lines.number()) : take_value(cells, filled - 1);
   }
 
   bool takes_part_of_a_row() const override { return true; }
 
+  void check_all() const override {
+    if (rounded_.empty() || has_unrounded_) return;
+    fail(
+        "each number of 16 digits ends in 0, like {}, as it does if a spreadsheet has rounded it. If they "
+        "are "
+        "right, put ' before each",
+        rounded_);
+  }
+
  private:
+  struct Named {
+    std::string name;
+    std::size_t index;
+  };
+
   static bool is_filled(const Cell& cell) { return !cell.trimmed().empty(); }
 
-  void add_column(const Cell& cell) {
-    if (manifest_index_) fail("unexpected column {}: remove it", excerpt(cell.text));
-    if (key_.claim(kKeyTitles, cell, width_) || value_.claim(kValueTitles, cell, width_) ||
-        number_.claim(kNumberTitles, cell, width_))
+  bool repeats_titles(std::span<const Cell> cells) const {
+    return std::ranges::equal(cells.subspan(1), std::span(titles_).subspan(1, cells.size() - 1), {},
+                              &Cell::text) ||
+           (value_.index && value_.is_titled(cells[*value_.index]));
+  }
+
+  void add_column(const Cell& cell, std::size_t at) {
+    if (manifest_index_) return add_layout(cell);
+    if (key_.claim(kKeyTitles, cell, at) || value_.claim(kValueTitles, cell, at) ||
+        number_.claim(kNumberTitles, cell, at))
       return;
-    const bool is_complete = key_.index && (value_.index || number_.index);
     std::uint64_t version = 0;
     std::uint64_t rows = 0;
     const std::string title = absl::AsciiStrToLower({cell.text.data(), cell.text.size()});
-    if (is_complete && std::sscanf(title.c_str(), " tidecast_export version=%" SCNu64 " rows=%" SCNu64,
-                                   &version, &rows) == 2) {
-      manifest_index_ = width_;
+    if (std::sscanf(title.c_str(), " tidecast_export version=%" SCNu64 " rows=%" SCNu64, &version, &rows) ==
+        2) {
+      manifest_index_ = at;
       const std::size_t digest = title.find(kDigest);
       if (digest == kNowhere) return on_manifest(version, rows, std::nullopt);
       return on_manifest(version, rows, std::string_view(title).substr(digest + kDigest.size()));
     }
-    fail("unexpected column {}: {}", excerpt(cell.text),
-         is_complete ? "remove it, since a row is only a key and a value" : kHeaderFirst);
+    const std::string_view name = cell.trimmed();
+    named_.push_back(
+        {std::string(name.substr(name.starts_with(kFieldPrefix) ? kFieldPrefix.size() : 0)), at});
+  }
+
+  void add_layout(const Cell& cell) {
+    Column column = Column::of_field(0, Encoding::escaped);
+    const std::string_view text = column.decode(cell, spaces_);
+    if (!text.starts_with(kLayoutPrefix)) fail("unexpected column {}: remove it", excerpt(cell.text));
+    on_layout(text.substr(kLayoutPrefix.size()));
+  }
+
+  // The column of that name. A person may also have changed its case, unless another field is called that.
+  const Named* column_of(const layouts::Field& field, const Layout& layout) const {
+    auto found = std::ranges::find(named_, field.name, &Named::name);
+    if (found == named_.end() && !stated_rows()) {
+      found = std::ranges::find_if(named_, [&](const Named& column) {
+        return equal_in_any_case(column.name, field.name) && !layout.find(column.name);
+      });
+    }
+    return found == named_.end() ? nullptr : &*found;
+  }
+
+  void match_fields() {
+    std::vector<bool> is_used(titles_.size());
+    if (value_.index && value_.is_text() && !stated_rows()) {
+      named_.push_back({std::string(Layout::kOnlyName), *value_.index});
+      is_used[*value_.index] = true;
+    }
+    for (const Layout& layout : maker().layouts().all()) {
+      std::vector<Column>& columns = fields_.emplace_back();
+      for (const layouts::Field& field : layout.fields()) {
+        const Named* const named = column_of(field, layout);
+        const Encoding encoding = key_.is_escaped()                    ? Encoding::escaped
+                                  : field.type == layouts::Type::bytes ? Encoding::bytes
+                                                                       : Encoding::text;
+        columns.push_back(named ? Column::of_field(named->index, encoding) : Column());
+        if (named) is_used[named->index] = true;
+      }
+    }
+    for (const Named& column : named_) {
+      if (is_used[column.index]) continue;
+      fail("unexpected column {}: remove it, since it is repeated or no field. {}",
+           excerpt(titles_[column.index]), maker().lacks_layout("A field needs a layout"));
+    }
+  }
+
+  Row take_value(std::span<const Cell> cells, std::ptrdiff_t filled) {
+    const bool has_value = value_.index && is_filled(cells[*value_.index]);
+    if (filled > (has_value ? 1 : 0)) fail_stray(cells, {&value_, 1});
+    const Cell value = value_.index ? cells[*value_.index] : Cell{};
+    const std::string_view bytes = value_.index ? value_.decode(value, spaces_) : "";
+    const bool looks_empty =
+        value.text.empty() || (spaces_ != Spaces::keep && (value_.is_text() ? is_blank(bytes) : !has_value));
+    if (!looks_empty) return maker().with_bytes(bytes);
+    // A writer that quotes every cell means nothing by quoting an empty one.
+    const auto is_quoted_blank = [](const Cell& cell) { return cell.quoted && cell.text.empty(); };
+    const bool quotes_all =
+        (number_.index || named_.size() > 1) && std::ranges::count_if(cells, is_quoted_blank) > 1;
+    if (!value.quoted || (quotes_all && value.text.empty()))
+      fail("the row has no value: to store empty text, write \"\" in that cell alone");
+    return maker().with_bytes(bytes);
+  }
+
+  Row take_fields(const Layout& layout, std::span<const Cell> cells, std::ptrdiff_t filled,
+                  std::uint64_t line) {
+    std::vector<Column>& columns = fields_[&layout - maker().layouts().all().data()];
+    const auto has = [&](const Column& column) { return column.index && is_filled(cells[*column.index]); };
+    const bool has_number = has(number_);
+    if (has_number) add_number(maker().first_number(), cells[*number_.index], line);
+    if (has_number && has(columns[0])) fail("both value columns are filled");
+    if (filled > std::ranges::count_if(columns, has) + (has_number ? 1 : 0)) fail_stray(cells, columns);
+    // Empty cells are empty text, but the record ends before those of added fields at its end.
+    std::size_t count = columns.size();
+    while (count > layout.required && !has(columns[count - 1])) --count;
+    for (std::size_t at = has_number ? 1 : 0; at < count; ++at) {
+      const layouts::Field& field = layout.fields()[at];
+      if (!columns[at].index) continue;
+      const Cell& cell = cells[*columns[at].index];
+      if (field.type != layouts::Type::integer) {
+        maker().add(field, columns[at].decode(cell, spaces_));
+      } else if (is_filled(cell)) {
+        add_number(field, cell, line);
+      }
+    }
+    if (filled == 0 && layout.is_one_number()) fail("the row has no value");
+    return maker().with_fields();
+  }
+
+  void add_number(const layouts::Field& field, const Cell& cell, std::uint64_t line) {
+    const bool is_marked = cell.trimmed().starts_with('\'');
+    const std::int64_t number = decode_int64(cell.trimmed().substr(is_marked ? 1 : 0));
+    maker().add(field, number);
+    if (is_marked || std::abs(number) < kLeastRounded) return;
+    has_unrounded_ |= number % 10 != 0;
+    if (rounded_.empty()) rounded_ = fmt::format("{} on line {}", number, line);
+  }
+
+  // For a row that fills a cell outside the columns of its key.
+  [[noreturn]] void fail_stray(std::span<const Cell> cells, std::span<const Column> own) {
+    for (std::size_t at = 0;; ++at) {
+      const bool is_own = at == key_.index || std::ranges::count(own, at, &Column::index) > 0;
+      if (is_own || !is_filled(cells[at])) continue;
+      if (at == value_.index) maker().fail_raw();
+      if (at == number_.index) {
+        maker().first_number();
+        continue;
+      }
+      if (titles_[at].empty() || at >= manifest_index_.value_or(SIZE_MAX))
+        fail("a column with no name holds data");
+      maker().field(std::ranges::find(named_, at, &Named::index)->name);
+      fail("the column {} is repeated", excerpt(titles_[at]));
+    }
   }
 
   Splitter splitter_;
   Spaces spaces_;
+  std::vector<std::string> titles_;
   Column key_;
   Column value_;
   Column number_;
-  std::size_t width_ = 0;
+  std::vector<Named> named_;                   // The columns that may be fields.
+  std::vector<std::vector<Column>> fields_;    // For each field of each layout.
   std::optional<std::size_t> manifest_index_;  // Rows may end before it.
+  std::string rounded_;                        // The first number that is too long for a spreadsheet.
+  bool has_unrounded_ = false;
 };
 
 // A spreadsheet may trim spaces and unseen characters from before the sign.
@@ -238,26 +377,61 @@ void append_cell(std::string& to, std::string_view bytes) {
 
 }  // namespace
 
-std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines, Spaces spaces) {
+std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines, const ReadOptions& options) {
   // Files that are made for Excel name their separator on a line above the header.
   constexpr std::string_view kHint = "sep=";
   if (header.ends_with('\r') && header.starts_with(kHint)) header.remove_suffix(1);
   if (!header.starts_with(kHint) || header.size() != kHint.size() + 1)
-    return std::make_unique<CsvParser>(header, separator_of(header), lines, spaces);
+    return std::make_unique<CsvParser>(header, separator_of(header), lines, options);
   const char separator = header.back();
-  return std::make_unique<CsvParser>(lines.next().value_or(""), separator, lines, spaces);
+  return std::make_unique<CsvParser>(lines.next().value_or(""), separator, lines, options);
 }
 
-std::string csv_header(const Manifest& manifest) {
-  return fmt::format("key_escaped,value_escaped,tidecast_export version={} rows={} seq={}{}\n",
-                     Manifest::kVersion, manifest.rows, manifest.sequence,
-                     manifest.digest ? fmt::format("{}{:016x}", kDigest, *manifest.digest) : "");
+CsvColumns::CsvColumns(const Layouts& layouts) {
+  for (const Layout& layout : layouts.all()) {
+    for (const layouts::Field& field : layout.fields()) {
+      const bool is_taken = find_title(kKeyTitles, field.name) || is_value_title(field.name);
+      const std::string title = layout.is_one_number()
+                                    ? std::string(kNumberTitles[0].name)
+                                    : fmt::format("{}{}", is_taken ? kFieldPrefix : "", field.name);
+      const auto at = static_cast<std::size_t>(std::ranges::find(titles_, title) - titles_.begin());
+      if (at == titles_.size()) titles_.push_back(title);
+      std::vector<const layouts::Field*>& fields = fields_[&layout];
+      fields.resize(titles_.size());
+      fields[at] = &field;
+    }
+  }
+  for (auto& [layout, fields] : fields_) fields.resize(titles_.size());
 }
 
-void append_csv_row(std::string& to, const Row& row) {
+std::string CsvColumns::header(const Manifest& manifest) const {
+  std::string line = "key_escaped,value_escaped,";
+  for (const std::string& title : titles_) line.append(title) += ',';
+  line += fmt::format("tidecast_export version={} rows={} seq={}{}", manifest.version(), manifest.rows,
+                      manifest.sequence,
+                      manifest.digest ? fmt::format("{}{:016x}", kDigest, *manifest.digest) : "");
+  for (const std::string& declaration : manifest.layouts)
+    append_cell(line += ',', std::string(kLayoutPrefix) + declaration);
+  return line + '\n';
+}
+
+void CsvColumns::append_row(std::string& to, const Row& row) const {
   append_cell(to, row.key);
   to += ',';
-  append_cell(to, row.value);
+  if (!row.layout) {
+    append_cell(to, row.value);
+    to.append(titles_.size(), ',') += '\n';
+    return;
+  }
+  for (const layouts::Field* field : fields_.at(row.layout)) {
+    to += ',';
+    const std::optional<layouts::Value> value = field ? field->in_record(row.value) : std::nullopt;
+    if (value && value->type == layouts::Type::integer) {
+      append_number(to += std::abs(value->number) >= kLeastRounded ? "'" : "", value->number);
+    } else if (value) {
+      append_cell(to, value->bytes);
+    }
+  }
   to += '\n';
 }
 

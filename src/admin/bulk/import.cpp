@@ -18,6 +18,8 @@ namespace {
 // Every node applies a write in one go, so a batch stays far below the staleness bound.
 constexpr std::size_t kBatchRows = 128;
 constexpr std::size_t kBatchBytes = 32 * 1024;
+// With one more record of the most fields, a write still has fewer words than a request may.
+constexpr std::size_t kBatchFields = 1536;
 // Enough for the voters to fill one sync while another is under way.
 constexpr std::size_t kMostPendingBatches = 256;
 constexpr auto kTimeout = 30s;
@@ -79,12 +81,6 @@ class Importer {
   Importer(RowReader& reader, const ImportOptions& options) : reader_(reader), options_(options) {}
 
   void run(const std::function<void(const Imported&)>& report) {
-    reader_.limit_keys(ask([](client::Connection& primary) {
-      std::vector<std::string> grants;
-      for (const auto& grant : primary.call({"CLIENT", "WRITABLE"}).items)
-        grants.emplace_back(grant.value_or(""));
-      return grants;
-    }));
     // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
     std::optional<Row> first = reader_.next();
     marker_.expected = reader_.check_ahead();
@@ -102,6 +98,7 @@ class Importer {
     marker_.begun = resumes ? earlier->begun : options_.restart ? Begun::with_restart : Begun::plainly;
     marker_.run = unpredictable<std::uint32_t>();
     client_ = client_for(nodes_, options_, marker_.run);
+    declare_layouts();
     finish_from(first);
 
     note_report();
@@ -279,17 +276,47 @@ class Importer {
     const std::size_t most_rows = options_.rate > 0 ? std::min(options_.rate, kBatchRows) : kBatchRows;
     std::size_t rows = 0;
     std::size_t bytes = 0;
+    std::size_t fields = 0;
     for (; row; row = reader_.next()) {
-      write_.put(row->key, row->value);
-      marker_.count(*row);
+      declare_layouts();
       bytes += row->key.size() + row->value.size();
-      if (++rows < most_rows && bytes < kBatchBytes) continue;
+      if (row->layout) {
+        fields += put_fields(*row);
+      } else {
+        write_.put(row->key, row->value);
+      }
+      marker_.count(*row);
+      if (++rows < most_rows && bytes < kBatchBytes && fields < kBatchFields) continue;
       submit();
       settle(kMostPendingBatches);
       if (options_.rate > 0) pace(rows);
       progress.show(reader_.lines().offset());
-      rows = bytes = 0;
+      rows = bytes = fields = 0;
     }
+  }
+
+  // Returns how many the record has.
+  std::size_t put_fields(const Row& row) {
+    fields_.clear();
+    for (const layouts::Field& field : row.layout->fields()) {
+      const std::optional<layouts::Value> value = field.in_record(row.value);
+      if (!value) break;
+      fields_.push_back(field.type == layouts::Type::integer ? NamedValue(field.name, value->number)
+                                                             : NamedValue(field.name, value->bytes));
+    }
+    write_.put_fields(row.key, fields_);
+    return fields_.size();
+  }
+
+  // Those of the rows so far. Only exports that were joined have any after their first line.
+  void declare_layouts() {
+    for (; declared_ < reader_.declared().size(); ++declared_) try {
+        client::Cluster cluster(nodes_);
+        send_layout(cluster, reader_.declared()[declared_].words());
+      } catch (const client::Rejected& refusal) {
+        fail("{} needs the layout {:?}, which the primary refused: {}", reader_.lines().name(),
+             declaration_of(reader_.declared()[declared_]), refusal.what());
+      }
   }
 
   void pace(std::size_t rows) {
@@ -322,10 +349,23 @@ class Importer {
   bool has_begun_ = false;
   Client client_ = client_for(nodes_, options_, 0);  // It only reads until the run has its id.
   Write write_;
+  std::vector<NamedValue> fields_;
+  std::size_t declared_ = 0;  // Of the reader's layouts.
   Instant due_;
 };
 
 }  // namespace
+
+ReadOptions with_rules_of(const ImportOptions& cluster, ReadOptions options) {
+  client::Cluster nodes = find_cluster(cluster);
+  return ask_primary(nodes, Clock::now() + kTimeout, [&](client::Connection& primary) {
+    options.grants.clear();
+    for (const auto& grant : primary.call({"CLIENT", "WRITABLE"}).items)
+      options.grants.emplace_back(grant.value_or(""));
+    options.layouts = read_layouts(primary).layouts;
+    return options;
+  });
+}
 
 void import_rows(RowReader& reader, const ImportOptions& options,
                  const std::function<void(const Imported&)>& report) {

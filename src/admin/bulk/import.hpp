@@ -30,6 +30,9 @@ class AlreadyLoaded : public Error {
   using Error::Error;
 };
 
+// Adds what the cluster asks of rows: its layouts, and the keys that this user may change.
+ReadOptions with_rules_of(const ImportOptions& cluster, ReadOptions options);
+
 // Until it has called `report`, the cluster holds some first rows of the file, and a later call goes on after
 // them.
 void import_rows(RowReader& reader, const ImportOptions& options,

@@ -15,8 +15,8 @@ auto ask_primary(client::Cluster& cluster, Instant deadline, auto question) {
       return question(primary);
     } catch (const Error& error) {
       const std::string_view cause = error.what();
-      const bool is_final =
-          cause.starts_with("ERR") || cause.starts_with("NOPERM") || cause.starts_with("WRONGPASS");
+      const bool is_final = cause.starts_with("ERR") || cause.starts_with("FULL") ||
+                            cause.starts_with("NOPERM") || cause.starts_with("WRONGPASS");
       if (is_final || Clock::now() > deadline) throw;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <future>
 
 #include "bulk/output_file.hpp"
@@ -11,8 +12,8 @@ namespace tidecast::bulk {
 // Formats rows and writes them in order, on other threads. Its methods throw what writing threw.
 class RowWriter {
  public:
-  using Format = void (*)(std::string& to, const Row& row);
-  RowWriter(Format format, OutputFile& output) : format_(format), output_(output) {}
+  using Format = std::function<void(std::string& to, const Row& row)>;  // Several threads call it at once.
+  RowWriter(Format format, OutputFile& output) : format_(std::move(format)), output_(output) {}
   ~RowWriter();
 
   void add(const Row& row);

@@ -25,6 +25,7 @@ void check_limits(const Row& row, const std::vector<std::string>& grants) {
     fail("the value has {} bytes; the limit is {}", row.value.size(), kMaxValueBytes);
   }
   if (row.key == Marker::kKey) fail("the key {} is kept for the import's own progress", Marker::kKey);
+  if (row.key == layouts::kLayoutsKey) fail("the key {} is kept for the cluster's layouts", row.key);
   if (!grants.empty() && !grants_one(grants, row.key)) fail("this user may not change {}", excerpt(row.key));
 }
 
@@ -38,8 +39,18 @@ std::uint64_t digest_of(const Row& row, std::uint64_t version) {
   return marker.digest;
 }
 
+std::uint64_t digest_of_layout(std::string_view declaration) {
+  return digest_of({layouts::kLayoutsKey, declaration});
+}
+
+void RowParser::on_layout(std::string_view declaration) {
+  maker_.declare(declaration);
+  if (stated_digest_) *stated_digest_ -= digest_of_layout(declaration);
+}
+
 void RowParser::on_manifest(std::uint64_t version, std::uint64_t rows,
                             std::optional<std::string_view> digest) {
+  if (version == Manifest::kVersionWithLayouts) version = Manifest::kVersion;
   if (version != Manifest::kVersion && version != kOlderVersion)
     fail("this is an export of version {}, which needs a later Tidecast", version);
   if (manifests_++ > 0 && version != version_)
@@ -65,10 +76,10 @@ RowReader::RowReader(Lines lines, const ReadOptions& options) : options_(options
     }
     if (first->starts_with('[')) fail("this is a JSON array: write one object a line, as `jq -c '.[]'` does");
     if (first->at(first->find_first_not_of(" \t\v\f\r")) == '{') {
-      parser_ = json_parser(options.spaces);
+      parser_ = json_parser(options);
       first_row_ = first;
     } else {
-      parser_ = csv_parser(*first, lines_, options.spaces);
+      parser_ = csv_parser(*first, lines_, options);
     }
   } catch (const Error& error) {
     fail("{}:{}: {}", lines_.name(), lines_.number(), error.what());
@@ -90,6 +101,7 @@ std::optional<Row> RowReader::next() {
       check_count();
       check_size();
       check_digest();
+      check_all();
       break;
     }
     const std::uint64_t number = lines_.number();
@@ -193,6 +205,10 @@ std::optional<std::string> RowReader::wrong_size() const {
 
 void RowReader::check_size() const {
   if (const auto wrong = wrong_size()) throw BadRow(lines_.name(), lines_.number(), *wrong);
+}
+
+void RowReader::check_all() const try { parser_->check_all(); } catch (const Error& error) {
+  throw BadRow(lines_.name(), lines_.number(), error.what());
 }
 
 std::string RowReader::why_short() const {

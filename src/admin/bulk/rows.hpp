@@ -5,45 +5,54 @@
 
 #include "bulk/duplicates.hpp"
 #include "bulk/lines.hpp"
+#include "bulk/row_maker.hpp"
 
 namespace tidecast::bulk {
-
-struct Row {
-  std::string_view key;
-  std::string_view value;
-};
 
 // What the first line of an export says of it.
 struct Manifest {
   static constexpr std::uint64_t kVersion = 3;  // Version 1 had none, and 2 had another digest.
+  static constexpr std::uint64_t kVersionWithLayouts = 4;
   std::uint64_t rows = 0;
   std::uint64_t sequence = 0;
   std::optional<std::uint64_t> digest;  // The sum of digest_of() its rows. Exports before 0.6.0 have none.
+  std::vector<std::string> layouts{};  // Declarations, in the order to send them. They are in the digest too.
+
+  std::uint64_t version() const { return layouts.empty() ? kVersion : kVersionWithLayouts; }
 };
 
 std::uint64_t digest_of(const Row& row, std::uint64_t version = Manifest::kVersion);
+std::uint64_t digest_of_layout(std::string_view declaration);
 
 class RowParser {
  public:
+  explicit RowParser(std::optional<Layouts> layouts) : maker_(std::move(layouts)) {}
   virtual ~RowParser() = default;
   // Takes the row that starts on `line`, and any more lines that it needs. Empty if it holds no row.
   // Throws an Error that names the cause, but not the place.
   virtual std::optional<Row> parse(std::string_view line, Lines& lines) = 0;
   // Whether a row that has been cut short can still parse.
   virtual bool takes_part_of_a_row() const = 0;
+  // After the last row. Throws as parse() does, if the rows together show a mistake.
+  virtual void check_all() const {}
+  const std::vector<Layout>& declared() const { return maker_.declared(); }
 
   // The sum over the manifests met so far. Empty unless this is an export.
   std::optional<std::uint64_t> stated_rows() const { return stated_rows_; }
-  // The same for their digests. Empty unless each has one.
+  // The same for their digests, without what their layouts add. Empty unless each has one.
   std::optional<std::uint64_t> stated_digest() const { return stated_digest_; }
-  // Theirs, or 0 before the first.
+  // Of their digests, or 0 before the first.
   std::uint64_t version() const { return version_; }
   bool is_joined() const { return manifests_ > 1; }
 
  protected:
   void on_manifest(std::uint64_t version, std::uint64_t rows, std::optional<std::string_view> digest);
+  // For each layout of that manifest.
+  void on_layout(std::string_view declaration);
+  RowMaker& maker() { return maker_; }
 
  private:
+  RowMaker maker_;
   std::optional<std::uint64_t> stated_rows_, stated_digest_;
   std::uint64_t version_ = 0, manifests_ = 0;
 };
@@ -61,6 +70,7 @@ struct ReadOptions {
   std::optional<std::uint64_t> bytes;  // The size that it must have.
   Spaces spaces = Spaces::as_header;
   std::vector<std::string> grants;  // If there are any, a row is bad unless one covers its key.
+  std::optional<Layouts> layouts;   // Of the cluster, if one was asked.
 };
 
 // Tells the format from the first line that is not blank.
@@ -71,8 +81,6 @@ class RowReader {
       : RowReader(Lines(file), options) {}
   RowReader(Lines lines, const ReadOptions& options);
 
-  // Call before the first row.
-  void limit_keys(std::vector<std::string> grants) { options_.grants = std::move(grants); }
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
   // as many rows or bytes as it should, or an Error if its rows are not those that were exported.
   std::optional<Row> next();
@@ -83,6 +91,8 @@ class RowReader {
   void require_stated_length() const;
   const ReadOptions& options() const { return options_; }
   const Lines& lines() const { return lines_; }
+  // The layouts that the rows so far need, and the cluster lacked.
+  const std::vector<Layout>& declared() const { return parser_->declared(); }
   const Duplicates& duplicates() const { return duplicates_; }
 
  private:
@@ -95,6 +105,7 @@ class RowReader {
   std::string why_short() const;
   std::optional<std::string> wrong_size() const;
   void check_size() const;
+  void check_all() const;
   void check_count() const;
   void check_digest() const;
 

@@ -15,6 +15,7 @@
 #include "client/excerpt.hpp"
 #include "client/prefixes.hpp"
 #include "disk/snapshot_file.hpp"
+#include "layouts/record.hpp"
 #include "snapshot/excerpt.hpp"
 #include "snapshot/snapshot.hpp"
 
@@ -135,40 +136,56 @@ Sequence last_compared(const std::string& server, const client::Access& access) 
   }
 }
 
-void require_whole(const table::Table& table) {
-  if (table::is_unfinished_import(table.find({table::Space::user, Marker::kKey})))
-    fail(
-        "an import is unfinished, so keys may be lacking: finish it, or give --half-loaded to export anyway");
+// Those that an import must declare. A pending one is left out, since its keys may not fit it.
+Layouts layouts_to_export(const table::Table& table, std::span<const std::string> prefixes) {
+  const Layouts all = layouts_in(table);
+  Layouts exported;
+  for (const Layout& layout : all.all()) {
+    const auto may_match = [&](std::string_view prefix) {
+      return prefix.starts_with(layout.pattern().prefix()) || layout.pattern().prefix().starts_with(prefix);
+    };
+    if (layout.is_active && (prefixes.empty() || std::ranges::any_of(prefixes, may_match)))
+      exported = exported.with(layout);
+  }
+  return exported;
 }
 
-void for_each_row(const table::Table& table, const char* step, auto visit) {
-  Progress progress(step, table.used());
-  std::uint64_t covered = 0;
-  const table::Visitor visit_row = [&](const table::BareKey& key, const table::Entry& entry) {
-    if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
-    visit(Row{key.bytes, to_text(entry.value)});
-    covered += table::Table::cost(key.bytes.size(), entry.value.size());
-  };
-  for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
-    cursor = table.scan(*cursor, kChunkBytes, visit_row);
-}
-
-std::uint64_t write_rows(const table::Table& table, Sequence end, bool as_json, OutputFile& output) {
+std::uint64_t write_rows(const table::Table& table, Sequence end, const ExportOptions& options,
+                         OutputFile& output) {
+  const Layouts layouts = layouts_to_export(table, options.prefixes);
+  Manifest manifest{.sequence = end.value};
   std::uint64_t digest = 0;
-  for_each_row(table, "Summing", [&](const Row& row) { digest += digest_of(row); });
-  const Manifest manifest{table.keys() - (table.find({table::Space::user, Marker::kKey}) ? 1 : 0), end.value,
-                          digest};
-  if (!as_json) output.write(csv_header(manifest));
-  RowWriter writer(as_json ? append_json_row : append_csv_row, output);
+  for (const Layout& layout : layouts.all())
+    std::ranges::move(declarations_of(layout), std::back_inserter(manifest.layouts));
+  for (const std::string& declaration : manifest.layouts) digest += digest_of_layout(declaration);
+  for_each_row(table, "Summing", [&](const Row& row) {
+    digest += digest_of(row);
+    ++manifest.rows;
+  });
+  manifest.digest = digest;
+
+  // Fields that could not make the same bytes again would lose some.
+  const auto with_layout = [&](Row row) {
+    const Layout* const layout = layouts.of_key(row.key);
+    if (layout && layouts::why_unfit(*layout, row.value).empty()) row.layout = layout;
+    return row;
+  };
+  const auto write_first_json = [&](const std::optional<Row>& row) {
+    std::string line;
+    append_first_json_row(line, manifest, row);
+    output.write(line);
+  };
+  const CsvColumns columns(layouts);
+  if (!options.as_json) output.write(columns.header(manifest));
+  if (options.as_json && manifest.rows == 0 && !manifest.layouts.empty()) write_first_json(std::nullopt);
+  RowWriter writer(
+      [&](std::string& to, const Row& row) {
+        options.as_json ? append_json_row(to, with_layout(row)) : columns.append_row(to, with_layout(row));
+      },
+      output);
   std::uint64_t rows = 0;
   for_each_row(table, "Writing", [&](const Row& row) {
-    if (++rows == 1 && as_json) {
-      std::string line;
-      append_first_json_row(line, manifest, row);
-      output.write(line);
-    } else {
-      writer.add(row);
-    }
+    ++rows == 1 && options.as_json ? write_first_json(with_layout(row)) : writer.add(row);
   });
   writer.finish();
   require(rows == manifest.rows, "a scan of a table at rest meets each key once");
@@ -233,8 +250,10 @@ Sequence fetch_excerpt(const std::string& server, const client::Access& access, 
 
 Exported finish_export(const table::Table& table, Sequence end, const ExportOptions& options,
                        OutputFile& output) {
-  if (!options.half_loaded) require_whole(table);
-  const std::uint64_t rows = write_rows(table, end, options.as_json, output);
+  if (!options.half_loaded && is_half_loaded(table))
+    fail(
+        "an import is unfinished, so keys may be lacking: finish it, or give --half-loaded to export anyway");
+  const std::uint64_t rows = write_rows(table, end, options, output);
   output.commit();
   return {rows, end};
 }
@@ -251,7 +270,7 @@ Exported export_excerpt(const std::string& server, const client::Access& access,
   table::Table table(bytes);
   const client::Prefixes prefixes(options.prefixes);
   for_each([&](const auto& entry) {
-    if (prefixes.cover(entry.key()) || entry.key() == Marker::kKey)
+    if (prefixes.cover(entry.key()) || entry.key() == Marker::kKey || entry.key() == layouts::kLayoutsKey)
       require(table.put({table::Space::user, entry.key()}, to_bytes(entry.value()), end),
               "the table is sized for its rows");
   });
@@ -288,15 +307,39 @@ LastKnown back_up_last_known(const std::string& server, const client::Access& ac
   return {end, proven};
 }
 
+Fetched fetch_table(const std::string& server, const client::Access& access) {
+  Download download(server, access);
+  const Source source = [&](MutableBytes to) { download.read(to); };
+  auto table = std::make_unique<table::Table>(snapshot::read_preamble(source).capacity);
+  const Sequence end = snapshot::load(source, *table).sequence;
+  download.finish(end);
+  return {std::move(table), end};
+}
+
+bool is_half_loaded(const table::Table& table) {
+  return table::is_unfinished_import(table.find({table::Space::user, Marker::kKey}));
+}
+
+void for_each_row(const table::Table& table, const char* step, const std::function<void(const Row&)>& visit) {
+  Progress progress(step, table.used());
+  // An earlier release let a user put anything under that key.
+  const bool has_layouts = layouts_in(table).version() != layouts::Version::none;
+  std::uint64_t covered = 0;
+  const table::Visitor visit_row = [&](const table::BareKey& key, const table::Entry& entry) {
+    if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
+    if (has_layouts && key.bytes == layouts::kLayoutsKey) return;
+    visit(Row{key.bytes, to_text(entry.value)});
+    covered += table::Table::cost(key.bytes.size(), entry.value.size());
+  };
+  for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
+    cursor = table.scan(*cursor, kChunkBytes, visit_row);
+}
+
 Exported export_rows(const std::string& server, const client::Access& access, const ExportOptions& options,
                      OutputFile& output) {
   if (!options.prefixes.empty()) return export_excerpt(server, access, options, output);
-  Download download(server, access);
-  const Source source = [&](MutableBytes to) { download.read(to); };
-  table::Table table(snapshot::read_preamble(source).capacity);
-  const Sequence end = snapshot::load(source, table).sequence;
-  download.finish(end);
-  return finish_export(table, end, options, output);
+  const Fetched fetched = fetch_table(server, access);
+  return finish_export(*fetched.table, fetched.sequence, options, output);
 }
 
 }  // namespace tidecast::bulk

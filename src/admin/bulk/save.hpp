@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bulk/output_file.hpp"
+#include "bulk/row_maker.hpp"
 #include "client/connection.hpp"
 #include "snapshot/blocks.hpp"
 
@@ -22,6 +23,17 @@ struct LastKnown {
 
 // From a node that need not serve, and with no word from a primary. The file says so.
 LastKnown back_up_last_known(const std::string& server, const client::Access& access, OutputFile& output);
+
+struct Fetched {
+  std::unique_ptr<table::Table> table;
+  Sequence sequence;
+};
+
+// Verified and acknowledged, as a backup is.
+Fetched fetch_table(const std::string& server, const client::Access& access);
+bool is_half_loaded(const table::Table& table);
+// Visits every key but Tidecast's own, and shows its progress as `step`.
+void for_each_row(const table::Table& table, const char* step, const std::function<void(const Row&)>& visit);
 
 struct ExportOptions {
   bool as_json = false;

@@ -9,7 +9,6 @@
 #include <array>
 #include <cstring>
 
-#include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/integer.hpp"
 #include "base/text.hpp"
@@ -83,6 +82,11 @@ std::string excerpt(std::string_view bytes) {
   return quote(bytes.substr(0, kMost)) + (bytes.size() > kMost ? "..." : "");
 }
 
+void append_number(std::string& to, std::int64_t number) {
+  const fmt::format_int digits(number);
+  to.append(digits.data(), digits.size());
+}
+
 void append_base64(std::string& to, std::string_view bytes) {
   const std::size_t start = to.size();
   to.resize(start + (bytes.size() + 2) / 3 * 4);
@@ -97,12 +101,12 @@ std::string_view decode_base64(std::string_view text, std::string& room) {
   return room;
 }
 
-std::string_view decode_int64(std::string_view text, std::string& room) {
+std::int64_t decode_int64(std::string_view text) {
   std::int64_t number = 0;
   if (!absl::SimpleAtoi({text.data(), text.size()}, &number))
     fail("{} is not an int64: write plain digits, with no separator, fraction or exponent", excerpt(text));
-  if (!is_integer(number)) fail("{} is over 2^53 from zero, so guards and ADD would refuse it", number);
-  return room = to_text(bytes_of(number));
+  if (!is_integer(number)) fail("{} is 2^53 or more from zero, which is too large for an INT", number);
+  return number;
 }
 
 }  // namespace tidecast::bulk

@@ -1,6 +1,7 @@
 // Arbitrary bytes in text files.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,11 +23,12 @@ std::string quote(std::string_view bytes);
 // The same for messages, cut short if it is long.
 std::string excerpt(std::string_view bytes);
 
+void append_number(std::string& to, std::int64_t number);
 void append_base64(std::string& to, std::string_view bytes);
 // Returns a view of `room`. Throws unless `text` is base64.
 std::string_view decode_base64(std::string_view text, std::string& room);
 
-// The eight little-endian bytes of a decimal number, in `room`. Throws unless guards and ADD would take them.
-std::string_view decode_int64(std::string_view text, std::string& room);
+// Throws unless `text` is a decimal number that an INT field can hold.
+std::int64_t decode_int64(std::string_view text);
 
 }  // namespace tidecast::bulk

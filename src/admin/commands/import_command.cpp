@@ -23,7 +23,8 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
   auto* file = app.add_option("file", "The file, or - for standard input")->type_name("FILE")->required();
   const ServerOptions node(app);
   auto* server = app.get_option("--server")->required(false);
-  auto* check = app.add_flag("--check")->description("Only check the file, which needs no cluster");
+  auto* check =
+      app.add_flag("--check")->description("Only check the file. With --server, also against its layouts");
   auto* restart =
       app.add_flag("--restart")
           ->description("Start at the first row, in place of a stopped import that lacked this flag");
@@ -46,18 +47,22 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     if (*bytes) reading.bytes = whole_number(*bytes);
     if (*spaces)
       reading.spaces = spaces->as<std::string>() == "trim" ? bulk::Spaces::trim : bulk::Spaces::keep;
-    bulk::RowReader reader(file->as<std::string>(), reading);
+    bulk::Lines lines(file->as<std::string>());
+    bulk::ImportOptions options{.restart = restart->count() > 0,
+                                .replaces = replace->as<std::string>(),
+                                .rate = *rate ? whole_number(*rate) : 0};
+    if (*server) {
+      node.connect();  // A wrong address fails now, and not after the wait for a primary.
+      options.servers = node.servers();
+      options.access = node.access();
+      reading = bulk::with_rules_of(options, reading);
+    }
+    bulk::RowReader reader(std::move(lines), reading);
     if (*check) {
       const auto report = [](const bulk::BadRow& row) { say("{}\n", row.what()); };
       answer("{} rows can be imported.\n", bulk::check_rows(reader, report));
       return report_duplicates(reader);
     }
-    node.connect();  // A wrong address fails now, and not after the wait for a primary.
-    const bulk::ImportOptions options{.servers = node.servers(),
-                                      .access = node.access(),
-                                      .restart = restart->count() > 0,
-                                      .replaces = replace->as<std::string>(),
-                                      .rate = *rate ? whole_number(*rate) : 0};
     try {
       bulk::import_rows(reader, options, [&](const bulk::Imported& done) {
         if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);

@@ -322,6 +322,7 @@ void set_up_lost(CLI::App& app) {
     bulk::ChangesOptions lost =
         *survivors ? lost_in_folders(*survivors, {whole_number(*kept)}) : lost_at_site(server);
     lost.as_json = !json->empty();
+    lost.promoted = promoted->servers;
     promoted->access = server.access();
     list_lost(std::move(lost), *promoted, library_names->results());
   });

@@ -1,0 +1,37 @@
+// Layouts as the tools meet them: as lines of LAYOUT's words, in a table, and at a primary.
+#pragma once
+
+#include <filesystem>
+
+#include "client/cluster.hpp"
+#include "layouts/layouts.hpp"
+#include "table/table.hpp"
+
+namespace tidecast::bulk {
+
+using layouts::Layout;
+using layouts::Layouts;
+
+// From a line such as "account:? limit INT state TEXT 8".
+Layout parse_declaration(std::string_view line);
+// One from each line. A word that starts with `#` begins a comment.
+std::vector<Layout> read_declarations(const std::filesystem::path& file);
+std::string declaration_of(const Layout& layout, std::size_t fields = Layout::kMostFields);
+// The lines that make this layout again. If it has gained fields, there are two.
+std::vector<std::string> declarations_of(const Layout& layout);
+
+// Changes `known` as LAYOUT would, and returns whether it did. Throws if LAYOUT would refuse the words.
+bool add_declaration(Layouts& known, Layout layout);
+
+Layouts layouts_in(const table::Table& table);
+
+struct LayoutsAt {
+  Layouts layouts;
+  Sequence sequence;
+};
+LayoutsAt read_layouts(client::Connection& primary);
+
+// Sends LAYOUT with these words, again after a fail-over. Returns a number at which it holds.
+Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words);
+
+}  // namespace tidecast::bulk

@@ -1,0 +1,72 @@
+#include "bulk/row_maker.hpp"
+
+#include "bulk/text.hpp"
+#include "layouts/record.hpp"
+
+namespace tidecast::bulk {
+
+void RowMaker::declare(std::string_view line) {
+  const Layout layout = parse_declaration(line);
+  if (add_declaration(layouts_, layout)) declared_.push_back(layout);
+}
+
+std::string RowMaker::lacks_layout(std::string_view subject) const {
+  return fmt::format("{}: {}", subject,
+                     has_asked_ ? "declare one first, with `tidecast layout declare`"
+                                : "give --server, to check against that cluster's layouts");
+}
+
+const Layout& RowMaker::layout() const {
+  if (!layout_)
+    fail("{}", lacks_layout(fmt::format("numbers and fields need a layout, and {} has none", excerpt(key_))));
+  return *layout_;
+}
+
+void RowMaker::fail_pending() const {
+  fail("the layout {:?} of {} is pending: finish it with `tidecast layout declare`",
+       layout_->pattern().text(), excerpt(key_));
+}
+
+void RowMaker::fail_raw() const {
+  fail(
+      "{} has the layout {:?}, so it takes fields and no raw bytes. Import an export of 0.8.0 or earlier "
+      "before you declare its layouts",
+      excerpt(key_), declaration_of(layout()));
+}
+
+const layouts::Field& RowMaker::field(std::string_view name) const {
+  const layouts::Field& field = layouts::field_of(layout(), name);
+  if (field.name != name) fail("{} is an offset: give the field's name, {}", excerpt(name), field.name);
+  return field;
+}
+
+const layouts::Field& RowMaker::first_number() const {
+  const layouts::Field& first = layout().fields().front();
+  if (first.type != layouts::Type::integer || layout().required > 1)
+    fail("{} has the layout {:?}, which is not one number: name its fields", excerpt(key_),
+         declaration_of(layout()));
+  return first;
+}
+
+void RowMaker::add(const layouts::Field& field, std::string_view bytes) {
+  if (count_ == values_.size()) values_.emplace_back();
+  values_[count_].first = &field;
+  values_[count_++].second.assign(bytes);
+}
+
+void RowMaker::add(const layouts::Field& field, std::int64_t number) {
+  const fmt::format_int digits(number);
+  add(field, {digits.data(), digits.size()});
+}
+
+Row RowMaker::with_fields() {
+  words_.clear();
+  for (const auto& [field, value] : std::span(values_).first(count_)) {
+    words_.emplace_back(field->name);
+    words_.emplace_back(value);
+  }
+  layouts::make_record(layout(), words_, record_);
+  return {key_, record_, layout_};
+}
+
+}  // namespace tidecast::bulk
