@@ -67,6 +67,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [handicaps.md](handicaps.md) | How does the cluster learn that nobody can use its primary? |
 | [site-link.md](site-link.md) | How do two sites reach each other, and how fast are they? |
 | [last-call.md](last-call.md) | How does a running node keep old copies of folders from winning an election? |
+| [witness.md](witness.md) | How does a replica that has crashed still notice old copies of folders? |
 | [pings.md](pings.md) | How short can the window of a held clock be, and what does closing it cost? |
 
 ## The table and its writes

@@ -15,4 +15,4 @@ Three voters that started from old copies of their folders elected a primary tha
 
 A node that misses the call cannot stop the election. So it also refuses to cut its log below what it knows to be acknowledged.
 
-What a node knows lives in its memory, and in a plain replica's kept table. So an operator gives the writes up by stopping every node and removing those tables, and needs no new command.
+What a node knew at first lived only in its memory, and in a plain replica's kept table. It is now [on that replica's disk](witness.md).

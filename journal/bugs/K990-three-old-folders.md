@@ -1,6 +1,6 @@
 # K990: three old copies of folders lose writes in silence
 
-Status: open.
+Status: limit.
 
 ## Found by
 
@@ -18,32 +18,25 @@ An old copy is the same, byte for byte, as a folder that missed the later writes
 
 Fixed wherever a running node holds a later record and has heard that it was acknowledged. A candidate that needs all five votes first makes a [last call](../last-call.md), which such a node refuses. One that misses the call does not follow the new primary, and keeps its table. `status` names it in both cases.
 
-Without such a node, no fix is possible. Every byte that the voters and the running nodes hold is then the same as after a power cut that came before those writes, from which the cluster must start by itself. The same holds for five replaced machines that hear no other node.
-
-A plain replica now keeps that knowledge with its kept table, and so through a clean restart. To give the writes up, an operator removes that table.
-
-A node that is away for more epochs than the primary recalls cannot compare logs with it. But only an election by all five can lose an acknowledged record. So each point records its log's last **cold start**, and a plain replica's welcome names the primary's.
-If two logs' last cold starts differ, the later is in only one of them, so they part by there. A node whose acknowledged records go further keeps its table.
+That was release 0.8.0, with a proof that a replica which had crashed could do nothing. The proof assumed that it keeps nothing on disk. It now keeps [a witness](../witness.md) there, and every snapshot lists the last 128 cold starts, for a witness whose epoch the primary has forgotten.
 
 ## Test
 
-`test_old_copies.py`, `OldCopies` in the simulator, `ColdStarts.ShowWhereTwoLogsHavePartedAtTheLatest`, and `WITNESS` in the model, which has neither the kept knowledge nor the cold starts. `test_they_lose_nothing_when_no_running_node_knows_better` is expected to fail.
+`test_old_copies.py`, `OldCopies`, `LastCopy` and `LongAway` in the simulator, `Witness`, `WitnessFiles`, and `WITNESS` and `KEPT_WITNESS` in the model. Every simulated run fails if a witness finds fault with sound voters.
 
 ## Cost
 
-An election by all five takes 100 ms longer. A point has 24 more bytes.
+An election by all five takes 100 ms longer. The witness's costs are [in its entry](../witness.md#costs).
 
 ## Tries and wrong guesses
 
 The table's list of discarded numbers looked like a full record of cold starts. But two histories that start cold from one copy discard the same numbers, so it cannot tell them apart.
 
-A new field in the welcome cost it one of its 47 epochs, and failed a test of `UnopenedEpochs`, in which only small frames arrive. So the cold start takes the room of the reign, which a plain replica never has.
+A new field in the welcome cost it one of its 47 epochs, and failed a test of `UnopenedEpochs`, in which only small frames arrive. So the answer about cold starts takes the room of the reign, which a plain replica never has.
+
+Release 0.8.0 compared only the last cold starts of two logs. That missed a loss once the old copies' history had grown past the witness's log and started cold again.
 
 ## What is left
 
-No fix is left for a replica that crashed, or for a cluster with none: no byte remains that differs from a sound cluster's.
-
-One more case stays. The node is away for over 48 epochs, and meanwhile the old copies' history grows past its log and starts cold again. It then drops its copy without a warning, long after the cluster has lost the writes.
-No state of a fixed size ends that: the primary would have to tell, for any earlier epoch, whether its log holds that one, which takes bits for each cold start. A longer list only moves the limit.
-Two ways would end it, and neither was built. One is a list in every snapshot that grows for ever. The other is never to reload after an inexact comparison that spans a cold start, which would strand sound replicas within the fault model, where each must catch up by itself.
-So the growing list is the only fix left to try, and only for this case.
+Three old folders that no witness outlived are a limit of the fault model. Every byte that the running machines hold is then the same as after a power cut that came before those writes, from which the cluster must start by itself.
+`test_they_lose_nothing_that_no_witness_outlived` shows it.

@@ -32,6 +32,8 @@ BOUNDS = [
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY",
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=2",
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 WITNESS",
+    "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 KEPT_WITNESS",
+    "CAMPAIGNS=2 WRITES=1 ROLLBACKS=1 KEPT_WITNESS MISSES_CALLS IN_TURN",
     "CAMPAIGNS=1 WRITES=1 WRONG_DISKS=1 INITS=1",
     "CAMPAIGNS=1 WRONG_DISKS=2 UPGRADE",
     "CAMPAIGNS=2 BAD_DISKS=1 UPGRADE",
@@ -95,6 +97,12 @@ RULES = {
     "all_five_vote": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=2", "acknowledged_write_survives"),
     "three_founded": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY", "acknowledged_write_survives"),
     "last_call": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 WITNESS", "acknowledged_write_survives"),
+    "witness_is_saved": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 KEPT_WITNESS", "witnessed_write_survives"),
+    "witness_keeps_its_epoch": ("CAMPAIGNS=1 KEPT_WITNESS", "witness_accuses_no_sound_voter"),
+    "era_is_looked_up": (
+        "CAMPAIGNS=3 ROLLBACKS=3 KEPT_WITNESS MISSES_CALLS IN_TURN", "witness_judges_exactly"),
+    "era_ends_with_an_epoch": (
+        "CAMPAIGNS=2 WRITES=1 ROLLBACKS=1 KEPT_WITNESS MISSES_CALLS IN_TURN", "witness_judges_exactly"),
     "opening_spans": ("CAMPAIGNS=1 WRITES=1 POWER_CUTS=1", "number_is_never_reused"),
     "only_own_cluster": ("CAMPAIGNS=1 WRITES=1 WRONG_DISKS=1", "acknowledged_write_survives"),
     "founder_is_related": ("CAMPAIGNS=1 WRONG_DISKS=1 UPGRADE", "acknowledged_write_survives"),

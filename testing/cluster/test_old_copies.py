@@ -2,7 +2,9 @@
 import json
 import os
 import shutil
+import struct
 import time
+from pathlib import Path
 
 import pytest
 
@@ -20,6 +22,27 @@ def put_back(lab, copies):
     for voter, copy in copies.items():
         shutil.rmtree(lab.node(voter)["data"])
         shutil.move(copy, lab.node(voter)["data"])
+
+
+def witness_file(lab):
+    return Path(f"{lab.node(5)['table']}.cluster.witness")
+
+
+def saved_mark(lab):
+    """The epoch and the position in the replica's file."""
+    slots = witness_file(lab).read_bytes() if witness_file(lab).exists() else b""
+    return max((struct.unpack_from("<Q16xQ", slots, at + 24) for at in (0, 4096) if len(slots) > at),
+               default=(0, 0))
+
+
+def put_witnessed(lab, amount):
+    """Returns once the replica's file has a mark from after an earlier write of that amount."""
+    for _ in range(2):
+        time.sleep(0.1)
+        before = saved_mark(lab)
+        lab.last = eventually(lambda: lab.client().call("PUT", "balance", amount))
+        eventually(lambda: saved_mark(lab) > before)
+    lab.converge(lab.last)
 
 
 @pytest.fixture
@@ -41,8 +64,7 @@ def lab(start_lab, tmp_path, handovers):
         eventually(lambda: lab.client().call("PUT", "other", 1))
         eventually(lambda: tidecast("handover", "--server", lab.address(0), check=False).returncode == 0)
     for amount in (500, 0):
-        lab.last = eventually(lambda: lab.client().call("PUT", "balance", amount))
-    lab.converge(lab.last)
+        put_witnessed(lab, amount)
     lab.run("kill", "0-2")
     put_back(lab, copies)
     return lab
@@ -71,7 +93,7 @@ def replaced(start_lab, tmp_path):
 
 def is_the_replica_named(lab):
     warnings = json.loads(tidecast("status", "--json", "--server", lab.address(0)).stdout)["warnings"]
-    return "Node 5: it holds acknowledged records" in " ".join(warnings)
+    return "Node 5: it knows of acknowledged records" in " ".join(warnings)
 
 
 def elect_without_the_replica(lab):
@@ -90,16 +112,28 @@ def assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path):
     assert f"up to {lab.last}." in tidecast("restore", tmp_path / "saved", "--data", tmp_path / "new").stdout
 
 
+def assert_nobody_is_elected(lab):
+    eventually(lambda: lab.info(0) and is_the_replica_named(lab))
+    eventually(lambda: any("will not lead" in lab.log(voter) for voter in VOTERS))
+    assert not any(lab.info(voter)["primary"] for voter in VOTERS)
+    assert not lab.info(5)["serving"]
+
+
+def give_the_write_up(lab):
+    lab.run("stop", "all")
+    Path(lab.node(5)["table"]).unlink(missing_ok=True)
+    witness_file(lab).unlink()
+    for verb in ("start", "wait"):
+        lab.run(verb, "all")
+    assert lab.read(5, "balance")[1] == b"1000"
+
+
 def test_they_elect_nobody_until_the_operator_gives_the_write_up(lab, tmp_path):
     lab.run("start", "voters")
     assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
     eventually(lambda: any("will not lead" in lab.log(voter) for voter in VOTERS))
     assert not any(lab.info(voter)["primary"] for voter in VOTERS)
-    lab.run("stop", "all")
-    os.remove(lab.node(5)["table"])
-    for verb in ("start", "wait"):
-        lab.run(verb, "all")
-    assert lab.read(5, "balance")[1] == b"1000"
+    give_the_write_up(lab)
 
 
 def test_a_replica_that_was_stopped_cleanly_still_keeps_the_write(lab, tmp_path):
@@ -126,13 +160,78 @@ def test_a_replica_that_missed_the_election_of_a_replaced_voter_is_named(replace
     assert_the_replica_is_named_and_keeps_the_write(replaced, tmp_path)
 
 
-def test_they_lose_nothing_when_no_running_node_knows_better(lab):
+def test_they_elect_nobody_beside_a_replica_that_has_lost_its_table(lab):
     lab.run("kill", 5)
+    for file in Path(lab.node(5)["table"]).parent.iterdir():  # As a power cut does.
+        if file.suffix not in (".cluster", ".witness"):
+            file.unlink()
+    lab.run("start", "all")
+    assert_nobody_is_elected(lab)
+    lab.run("kill", "all")
+    lab.run("start", "all")
+    eventually(lambda: lab.info(0) and is_the_replica_named(lab))
+    give_the_write_up(lab)
+
+
+def test_a_replica_that_was_down_for_their_election_does_not_follow_them(lab):
+    lab.run("kill", 5)
+    for verb in ("start", "wait"):
+        lab.run(verb, "voters")
+    lab.run("start", 5)
+    eventually(lambda: is_the_replica_named(lab), 15)
+    assert not lab.info(5)["serving"]
+
+
+def test_they_lose_nothing_that_no_witness_outlived(lab):
+    lab.run("wipe", 5)
     for verb in ("start", "wait"):
         lab.run(verb, "all")
     balance = lab.read(5, "balance")[1]
     with open_bug("K990"):
         assert balance == b"0"
+
+
+def make_a_folder(file):
+    file.unlink()
+    file.mkdir()
+
+
+def make_a_pipe(file):
+    """Opening it hangs, as a disk may."""
+    os.mkfifo(f"{file}.new")
+    os.rename(f"{file}.new", file)
+
+
+@pytest.mark.parametrize("spoil", [make_a_folder, make_a_pipe])
+def test_a_replica_that_cannot_keep_its_mark_serves_and_says_so(start_lab, spoil):
+    lab = start_lab(5, settings=BRISK)
+    put_witnessed(lab, 1)
+    lab.run("pause", 5)
+    spoil(witness_file(lab))
+    lab.run("resume", 5)
+    for amount, stop in enumerate(("stop", "kill")):
+        lab.converge(eventually(lambda: lab.client().call("PUT", "balance", amount)))
+        eventually(lambda: "Node 5: it is no witness" in " ".join(status(lab)["warnings"]), 15)
+        lab.converge(eventually(lambda: lab.client().call("PUT", "balance", amount)))
+        assert str(witness_file(lab)) in lab.log(5)
+        lab.run(stop, 5)
+        for verb in ("start", "wait"):
+            lab.run(verb, 5)
+
+
+def test_a_damaged_file_raises_no_objection_and_is_written_again(start_lab):
+    lab = start_lab(5, settings=BRISK)
+    put_witnessed(lab, 1)
+    lab.run("kill", "all")
+    slots = bytearray(witness_file(lab).read_bytes())
+    for at in range(24, len(slots), 4096):
+        slots[at + 3] ^= 0x40  # So its epoch is far ahead.
+    witness_file(lab).write_bytes(slots)
+    lab.run("start", 5)
+    eventually(lambda: "no witness" in lab.info(5)["trouble"])
+    lab.run("start", "voters")
+    lab.run("wait", "all")
+    eventually(lambda: "is a witness again" in lab.log(5))
 
 
 def test_a_late_last_call_of_sound_folders_names_nobody(start_lab):
@@ -148,8 +247,35 @@ def test_a_late_last_call_of_sound_folders_names_nobody(start_lab):
         eventually(lambda: "voters lack" not in " ".join(status(lab)["warnings"]), 15)
 
 
-@pytest.mark.parametrize("is_away", [False, True], ids=["objects-first", "cut-off-throughout"])
-def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_lab, tmp_path, is_away):
+def outgrow_the_history(lab, cold_starts):
+    """Leaves a primary that recalls none of the epochs so far."""
+    for _ in range(50):
+        eventually(lambda: lab.client().call("HANDOVER") >= 0)
+    eventually(lambda: lab.client().pipeline([("PUT", "pad", os.urandom(100_000)) for _ in range(180)]))
+    time.sleep(1)  # For the checkpoints.
+    for _ in range(cold_starts):
+        for verb in ("kill", "start", "wait"):
+            lab.run(verb, "voters")
+    standby = (lab.primary() + 1) % 5
+    for verb in ("stop", "start", "wait"):
+        lab.run(verb, standby)
+    eventually(lambda: lab.primary() == standby or lab.client().call("HANDOVER", standby) < 0)
+
+
+def test_a_witness_follows_sound_voters_that_have_forgotten_its_epoch(start_lab):
+    lab = start_lab(5, settings={**BRISK, **SMALL_LOG, **SMALL_BUFFER})
+    put_witnessed(lab, 1)
+    lab.run("kill", 5)
+    outgrow_the_history(lab, 2)
+    for verb in ("start", "wait"):
+        lab.run(verb, 5)
+    assert "does not follow" not in lab.log(5)
+
+
+@pytest.mark.parametrize(("is_away", "cold_starts"), [(False, 0), (True, 0), (True, 2)],
+                         ids=["objects-first", "cut-off-throughout", "and-through-cold-starts"])
+def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_lab, tmp_path, is_away,
+                                                                         cold_starts):
     lab = start_lab(5, settings={**BRISK, **SMALL_LOG, **SMALL_BUFFER})
     deposit(lab, [1000])
     lab.run("kill", "voters")
@@ -169,14 +295,7 @@ def test_the_last_copy_outlasts_more_elections_than_a_checkpoint_recalls(start_l
     else:
         lab.run("heal")
         eventually(lambda: is_the_replica_named(lab), 15)
-    for _ in range(50):
-        eventually(lambda: lab.client().call("HANDOVER") >= 0)
-    eventually(lambda: lab.client().pipeline([("PUT", "pad", os.urandom(100_000)) for _ in range(180)]))
-    time.sleep(1)  # For the checkpoints.
-    standby = (lab.primary() + 1) % 5
-    for verb in ("stop", "start", "wait"):
-        lab.run(verb, standby)
-    eventually(lambda: lab.primary() == standby or lab.client().call("HANDOVER", standby) < 0)
+    outgrow_the_history(lab, cold_starts)
     lab.run("heal")
     time.sleep(2)
     assert "loading a snapshot" not in lab.log(5)

@@ -26,14 +26,14 @@ void write_checkpoint(const std::filesystem::path& path, Buffer label, std::span
     if (const auto kind = take<snapshot::BlockKind>(body)) writer.write(*kind, body, sink);
   }
   // The stream's size comes out right where the input holds zeros.
-  label.resize(std::max(label.size(), sizeof(std::uint64_t)));
+  label.resize(sizeof(disk::CheckpointLabel));
   store_at(label.data(), load<std::uint64_t>(label.data()) ^ stream.size());
 
   wal::File file(path, wal::File::Mode::create);
   const Mapping memory = wal::aligned_memory(wal::whole_blocks(stream.size()));
   std::ranges::copy(stream, memory.data());
-  file.write(kBlock, {memory.data(), wal::whole_blocks(stream.size())});
-  wal::write_label(file, 0, disk::kCheckpointMagic, fields_in(label));
+  disk::write_checkpoint_label(file, load<disk::CheckpointLabel>(label.data()));
+  file.write(disk::checkpoint_stream_offset(file), {memory.data(), wal::whole_blocks(stream.size())});
 }
 
 bool run(Bytes input) {

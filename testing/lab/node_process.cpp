@@ -110,7 +110,8 @@ bool NodeProcess::notice_change(bool wait) {
 
 void NodeProcess::lose_memory() const {
   for (const std::filesystem::path& file : std::filesystem::directory_iterator(state_.table.parent_path())) {
-    if (file.extension() != ".cluster") remove_all(file);  // A real replica has that on its disk.
+    // A real replica has those on its disk.
+    if (file.extension() != ".cluster" && file.extension() != ".witness") remove_all(file);
   }
 }
 

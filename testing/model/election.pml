@@ -8,7 +8,8 @@
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
           GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT, VOTES_AGAIN,
           MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER, MAKES_RESTORE, STARTS_RESTORED,
-          IS_OVERTAKEN, HEARS_BEACON, IS_RETIRED };
+          IS_OVERTAKEN, HEARS_BEACON, IS_RETIRED, IS_WITNESSED, WITNESS_SYNCS, WITNESS_RESTARTS,
+          ROLLS_BACK };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -21,11 +22,11 @@ mtype step;
   FOR_REIGN(5, CAN, kind)
 #endif
 
-/* Beyond the promise, with THIRD_EMPTY: a third bad disk, if all three are empty. With WITNESS, any. */
+/* Beyond the promise, with THIRD_EMPTY: a third bad disk, if all three are empty. Beside a witness, any. */
 #ifdef THIRD_EMPTY
 #define MAY_SPOIL true
 #define NEWEST_OLD_LOG 0
-#elif defined(WITNESS)
+#elif defined(WITNESS) || defined(KEPT_WITNESS)
 #define MAY_SPOIL true
 #define NEWEST_OLD_LOG records
 #else
@@ -78,6 +79,14 @@ inline choose_other_step() {
 #ifdef REPLACEMENT
   :: CAN_HEAR_BEACON -> step = HEARS_BEACON
 #endif
+#ifdef KEPT_WITNESS
+  FOR_REIGNS(CAN_BE_WITNESSED, IS_WITNESSED)
+  :: s + l == 0 && rollbacks < ROLLBACKS -> select (choice : 1 .. records); step = ROLLS_BACK
+#ifndef MISSES_CALLS
+  :: s + l == 0 && witness != synced_witness -> step = WITNESS_SYNCS
+  :: s + l == 0 && witness != 0 -> step = WITNESS_RESTARTS
+#endif
+#endif
   FOR_REIGNS(CAN_BE_SEATED, IS_SEATED)
   FOR_REIGNS(CAN_JOIN, JOINS)
   :: restarts < RESTARTS -> step = RESTARTS_INTACT
@@ -129,7 +138,15 @@ inline take_step() {
   :: step == STANDS -> campaigns++; stand()
   :: step == VOTES_IN -> vote()
   :: step == VOTES_AGAIN -> BALLOT(s, c) = BALLOT(s, c) | AGAIN
+#ifdef KEPT_WITNESS
+  :: step == WINS -> check_winner(); win()
+  :: step == IS_WITNESSED -> witness = reign[c].acknowledged
+  :: step == WITNESS_SYNCS -> synced_witness = witness
+  :: step == WITNESS_RESTARTS -> restart_witness()
+  :: step == ROLLS_BACK -> roll_back()
+#else
   :: step == WINS -> win()
+#endif
   :: step == WRITES_ONE -> write()
   :: step == FOLLOWS -> follow()
 #ifdef HISTORY
@@ -218,7 +235,13 @@ inline run_step() {
   printf(" reign %d choice %d\n", c, choice);
   take_step();
   settle();
+#ifdef KEPT_WITNESS
+  is_beyond_promise = is_beyond_promise || SPOILED_SEATS > 2;
+  check_witness();
+  if :: !is_beyond_promise -> check_invariants() :: else fi;
+#else
   check_invariants();
+#endif
   check_restored();
   sort_seats()
 }

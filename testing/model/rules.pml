@@ -41,6 +41,10 @@
 #define opening_retires 39
 #define last_call 40
 #define restore_is_remembered 50
+#define witness_is_saved 60
+#define witness_keeps_its_epoch 61
+#define era_is_looked_up 62
+#define era_ends_with_an_epoch 63
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -53,6 +57,7 @@
 #include "restore.pml"
 #include "retirement.pml"
 #include "succession.pml"
+#include "witness.pml"
 
 /* Peer::leave_epoch() */
 inline stop_running(seat_index, life_index) {
@@ -141,7 +146,7 @@ inline set_named(who, is_named) { who.named = who.named & ~(1 << records) | (is_
 #define IS_REFUSED(r) \
   (RULE(last_call) && (LACKS_ACKNOWLEDGED(r, 1) || LACKS_ACKNOWLEDGED(r, 2) || LACKS_ACKNOWLEDGED(r, 3) || \
                        LACKS_ACKNOWLEDGED(r, 4) || LACKS_ACKNOWLEDGED(r, 5)))
-#else
+#elif !defined(KEPT_WITNESS)
 #define IS_REFUSED(r) false
 #endif
 #define CAN_WIN \

@@ -18,6 +18,9 @@
 #ifndef POWER_CUTS
 #define POWER_CUTS 0
 #endif
+#ifndef ROLLBACKS
+#define ROLLBACKS 0 /* Restarts of all five with one old log. Only beside a KEPT_WITNESS. */
+#endif
 #ifndef TWINS
 #define TWINS 0 /* Second processes with a voter's number, and an old or empty disk of their own. */
 #endif

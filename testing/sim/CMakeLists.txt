@@ -6,6 +6,9 @@ if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)
     add_test(NAME sim_seed_${seed} COMMAND sim_test --gtest_filter=Directed.*:NewReplica.*:Deposed.*:SecondTable.*:Health.*:Founding.*:UnopenedEpochs.*:ReplacedVoters.*:StarvedPrimary.ABurst*)
     set_tests_properties(sim_seed_${seed} PROPERTIES ENVIRONMENT SEED=${seed})
   endforeach()
+  # With this seed, K1460 named a retired folder in a roster.
+  add_test(NAME sim_k1460 COMMAND sim_test --gtest_filter=*UnheardReplacement*)
+  set_tests_properties(sim_k1460 PROPERTIES ENVIRONMENT SEED=17)
   # Seeds 3 and 4 showed a cause of K39 that is fixed.
   add_test(NAME sim_k39_lossy COMMAND sim_test --gtest_filter=*SixThatKeepLosingFrames*)
   set_tests_properties(sim_k39_lossy PROPERTIES ENVIRONMENT SEED=3)

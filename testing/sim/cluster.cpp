@@ -33,6 +33,7 @@ void Cluster::kill(Machine& machine, Duration downtime) {
     if (machine.node < kVoters) oracle.on_voter_lost();
     std::exchange(machine.process, nullptr)->end();
   }
+  machine.witness = machine.synced_witness;
   machine.starts = world.now() + downtime;
   world.at(machine.starts, [this, &machine] {
     if (machine.starts == world.now()) start(machine);
@@ -44,11 +45,13 @@ void Cluster::crash(Machine& machine, Duration downtime) {
     machine.process->send_death_notice();
     world.count(Event::death_notice);
   }
+  machine.synced_witness = machine.witness;
   kill(machine, downtime);
 }
 
 void Cluster::stop(Machine& machine, Duration downtime) {
   if (machine.process && machine.process->keep_table()) machine.stopped = machine.process;
+  machine.synced_witness = machine.witness;
   kill(machine, downtime);
 }
 

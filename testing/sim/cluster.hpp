@@ -23,6 +23,9 @@ struct Machine {
   Instant shares_core_until{};
   Duration slice{};
   health::Access access;
+  // A plain replica's file: what was last written to it, and what a power cut would leave.
+  log::Witness witness, synced_witness;
+  bool keeps_witness = true;  // Otherwise its disk takes no writes.
 
   // When it can run, at `time` or later.
   Instant next_slice(Instant time) const {
@@ -85,6 +88,7 @@ class Cluster {
   bool may_have_double_capacity = (doubled & fault::voters()).count() >= kMajority;
   Tenures newest_tenures{};  // That any voter has shown.
   bool has_stray_writes = false;
+  bool has_three_old_folders = false;  // Otherwise no witness may find fault with the voters.
   Attendant* attendant = nullptr;
   std::string label;  // Begins its nodes' notes.
   Duration transfer_step = scenario.transfer_step;

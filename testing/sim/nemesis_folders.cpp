@@ -139,6 +139,7 @@ bool Nemesis::upgrade(Duration length) {
   for (Machine& machine : cluster_.machines) {
     cluster_.kill(machine, length);
     machine.stopped = nullptr;
+    machine.witness = machine.synced_witness = {};
     strip_identity(machine.folder);
   }
   for (Folder& backup : backups_) strip_identity(backup);

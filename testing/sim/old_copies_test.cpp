@@ -12,6 +12,7 @@ class OldCopies : public Directed {
   void SetUp() override {
     scenario.nodes = kVoters + 1;
     start();
+    cluster().has_three_old_folders = true;
     kill(3);
     kill(4);
     for (NodeId voter = 0; voter < kMajority; voter++) aside.push_back(machine(voter).folder);
@@ -53,6 +54,18 @@ TEST_F(OldCopies, ElectNobodyBesideAReplicaThatHasRestartedCleanly) {
   EXPECT_FALSE(process(kReplica).peer().voters_lack_acknowledged());
 }
 
+TEST_F(OldCopies, ElectNobodyBesideAReplicaThatHasLostPower) {
+  for (NodeId node = 0; node <= kReplica; node++) kill(node);
+  for (NodeId node = 0; node <= kReplica; node++) cluster().start(machine(node));
+  run(100);
+  EXPECT_EQ(log(kReplica).end().position, Position{});
+  EXPECT_EQ(cluster().oracle.newest_epoch(), last);
+  EXPECT_TRUE(process(kReplica).peer().voters_lack_acknowledged());
+  swap_folders();
+  trial->settle();
+  EXPECT_FALSE(process(kReplica).peer().voters_lack_acknowledged());
+}
+
 TEST_F(OldCopies, StayRefusedOnceThatReplicaIsLost) {
   kill(kReplica);
   run(100);
@@ -68,6 +81,7 @@ class LastCopy : public Directed {
     scenario.history_length = 3;
     scenario.checkpoint_after = 1 << 14;
     start();
+    cluster().has_three_old_folders = true;
     for (const NodeId standby : {1, 2}) {
       while (!process(standby).stall(Process::Helper::applier, 0s)) restart(standby);
     }
@@ -80,7 +94,10 @@ class LastCopy : public Directed {
       ASSERT_TRUE(process(standby).stall(Process::Helper::applier, kForEver));
     const Position before = log(0).end().position;
     submit({.steps = {{writes::Verb::put, 0, {.size = 16}}}});
-    run_until([&] { return log(kReplica).known_acknowledged() > before; });
+    run_until([&] {
+      return process(kReplica).peer().witness().acknowledged > before &&
+             log(kReplica).end().position > before;
+    });
 
     impose(fault::Partition{nodes({kReplica})});
     for (NodeId voter = 0; voter < kMajority; voter++) kill(voter);
@@ -114,6 +131,63 @@ TEST_F(LastCopy, OutlastsMoreElectionsThanARestartedVoterRecalls) {
   run(50);
   EXPECT_TRUE(process(kReplica).peer().voters_lack_acknowledged());
   EXPECT_EQ(log(kReplica).end().position, last.position);
+}
+
+// So the primary's oldest epoch and its last cold start both lie beyond the witness's mark.
+void forget_the_witnesses_epoch(Trial& trial, int cold_starts) {
+  Cluster& cluster = trial.cluster;
+  const log::Witness witness = cluster.machines[kReplica].witness;
+  const auto is_past = [&](const Machine& each) {
+    const auto epochs = each.folder.label.end.history.entries();
+    return each.node >= kVoters || (!epochs.empty() && epochs.front().epoch > witness.opening.epoch &&
+                                    epochs.front().position > witness.acknowledged);
+  };
+  for (int round = 0; round < cold_starts || !std::ranges::all_of(cluster.machines, is_past); round++) {
+    trial.await_answers();
+    for (NodeId voter = 0; voter < kVoters; voter++) cluster.kill(cluster.machines[voter], kTimeout);
+  }
+  for (NodeId voter = 0; voter < kVoters; voter++) cluster.kill(cluster.machines[voter], kTimeout);
+  trial.await_answers();
+}
+
+TEST_F(LastCopy, IsMissedAfterMoreElectionsThanTheVotersRecallAndMoreColdStarts) {
+  kill(kReplica);
+  trial->resume_writing();
+  forget_the_witnesses_epoch(*trial, 2);
+  cluster().start(machine(kReplica));
+  run(50);
+  EXPECT_TRUE(process(kReplica).peer().voters_lack_acknowledged());
+  EXPECT_FALSE(process(kReplica).is_serving());
+}
+
+class LongAway : public Directed {
+ protected:
+  void come_back_after(int cold_starts) {
+    scenario.nodes = kVoters + 1;
+    scenario.history_length = 3;
+    scenario.checkpoint_after = 1 << 14;
+    start();
+    kill(kReplica);
+    ASSERT_TRUE(machine(kReplica).witness);
+    forget_the_witnesses_epoch(*trial, cold_starts);
+    cluster().start(machine(kReplica));
+  }
+};
+
+TEST_F(LongAway, AWitnessFollowsSoundVotersThatHaveForgottenItsEpoch) {
+  come_back_after(5);
+  trial->settle();
+}
+
+TEST_F(LongAway, AWitnessWhoseEraIsForgottenTooWaitsForItsOperatorAndAccusesNobody) {
+  come_back_after(log::Eras::kMost + 1);
+  cluster().has_three_old_folders = true;
+  run(50);
+  EXPECT_EQ(process(kReplica).peer().finding(), log::Witness::Finding::cannot_tell);
+  EXPECT_FALSE(process(kReplica).is_serving());
+  kill(kReplica);
+  machine(kReplica).witness = machine(kReplica).synced_witness = {};
+  trial->settle();
 }
 
 }  // namespace

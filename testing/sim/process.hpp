@@ -114,6 +114,7 @@ class Process final : public Port, public replication::Host {
   void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) override;
   void hide_table() override { feed_.abort(); }
   void show_log(const LogStatus& status) override;
+  void show_witness(const log::Witness& witness) override;
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
   health::Access access() override;
@@ -172,6 +173,7 @@ class Process final : public Port, public replication::Host {
   std::vector<std::uint64_t> keyed_;  // By sender: the incarnation whose key it has.
   std::uint64_t clock_faults_ = 0;
   std::map<Instant, Instant> pings_;  // When each left: by its own clock, and truly.
+  Instant syncs_witness_{};
   Instant last_scrub_ = last_turn_;
   bool refuses_snapshot_ = false;
   bool has_flipped_bit_ = false;

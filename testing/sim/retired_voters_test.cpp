@@ -54,13 +54,9 @@ class RetiredVoters : public Directed {
     return cluster().primary()->node;
   }
   void expect_shut_out(NodeId voter) {
-    expect_retired(voter);
-    EXPECT_NE(cluster().primary()->peer().log().end().roster[voter], process(voter).incarnation);
-  }
-  // A newcomer may be named in a roster before the first beacon tells it, but it never takes a tenure.
-  void expect_retired(NodeId voter) {
     run(30);
     EXPECT_FALSE(process(voter).is_serving());
+    EXPECT_NE(cluster().primary()->peer().log().end().roster[voter], process(voter).incarnation);
     EXPECT_THAT(process(voter).peer().warnings(process(voter).clock().now()),
                 Contains(HasSubstr("or retired")));
   }
@@ -282,11 +278,15 @@ TEST_F(RetiredVoters, AReplacementThatHadYetToJoinStaysRetired) {
   run_until([&] { return machine(4).folder.promise.founded; });
 }
 
-TEST_F(RetiredVoters, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
+class UnheardReplacement : public RetiredVoters, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(HoursAhead, UnheardReplacement, testing::Values(0, 24, -24));
+
+TEST_P(UnheardReplacement, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
   start();
   kill(4);
   machine(4).folder = {};
-  machine(4).date_error = 24h;  // For its first start only.
+  machine(4).date_error = GetParam() * 1h;  // For its first start only.
   impose(fault::Partition{nodes({4})});
   cluster().start(machine(4));
   run(30);
@@ -303,7 +303,7 @@ TEST_F(RetiredVoters, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
     cluster().start(machine(4));
   };
   swap_machines();
-  expect_retired(4);
+  expect_shut_out(4);
   swap_machines();
   run_until([&] { return process(4).is_serving(); });
 }
@@ -325,7 +325,7 @@ TEST_F(RetiredVoters, NorDoesOneThatWasCutOffThroughoutThoughTheVotersDateLeaps)
   cluster().kill(present, kForEver);
   run(5);
   cluster().network.attach(process(4));
-  expect_retired(4);
+  expect_shut_out(4);
   cluster().start(present);
   run_until([&] { return present.process->is_serving(); });
 }
@@ -368,7 +368,7 @@ class UnansweredVoter : public RetiredVoters {
 
 TEST_F(UnansweredVoter, DoesNotFillItsVacantSeatAtItsNextStart) {
   cluster().kill(machine(4), kTimeout);
-  expect_retired(4);
+  expect_shut_out(4);
   kill(4);
   machine(4).folder = {};
   trial->settle();

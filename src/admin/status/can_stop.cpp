@@ -85,9 +85,9 @@ bool may_have_last_copy(const Survey& survey, NodeId replica) {
 
 Verdict judge_stop(const Survey& first, const Survey& second, NodeId node, Duration between) {
   if (const NodeStatus* own = second.find(node); own && own->holds_what_voters_lack())
-    return {
-        false,
-        fmt::format("Node {} holds acknowledged writes that the voters lack: see `tidecast status`.", node)};
+    return {false,
+            fmt::format("Node {} may hold acknowledged writes that the voters lack: see `tidecast status`.",
+                        node)};
   if (node >= kVoters) {
     if (!second.is_partial && !second.find(node) &&
         std::ranges::count(second.apart, node, &NodeStatus::node) == 0)

@@ -93,7 +93,7 @@ TEST(Survey, OffersNoRetirementWhileANodeObjects) {
   ASSERT_THAT(warnings(survey).front(), HasSubstr("tidecast retire"));
   survey.nodes.push_back({.node = 5,
                           .state = NodeStatus::State::refusing,
-                          .troubles = {"it holds acknowledged records that the voters lack"}});
+                          .troubles = {"it knows of acknowledged records that the voters lack"}});
   EXPECT_THAT(warnings(survey).front(), testing::Not(HasSubstr("retire")));
 }
 

@@ -121,7 +121,7 @@ bool NodeStatus::tells_what_it_holds() const {
 
 bool NodeStatus::holds_what_voters_lack() const {
   return state != State::serving && std::ranges::any_of(troubles, [](const std::string& trouble) {
-           return trouble.starts_with("it holds acknowledged records");
+           return trouble.starts_with("it knows of acknowledged records");
          });
 }
 

@@ -8,6 +8,10 @@ namespace {
 // Small, because a sync of the log can queue behind one such write.
 constexpr std::size_t kWriteBytes = 512 * 1024;
 
+// The label takes two blocks.
+constexpr std::uint64_t kCheckpointLabelBytes = 2 * wal::kBlock;
+constexpr std::string_view kSequelMagic = "TIDECKP2";
+
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(const wal::Entry& unfinished)
@@ -23,9 +27,9 @@ CheckpointWriter::~CheckpointWriter() {
 // A reservation that fails harms nothing, unlike a write. It ends a block beyond the writes, which would
 // otherwise restore the size of a file that was cut short.
 void CheckpointWriter::reserve(std::uint64_t stream_bytes) {
-  const std::uint64_t reserved = wal::kBlock + round_up(stream_bytes, kWriteBytes) + wal::kBlock;
+  const std::uint64_t reserved = kCheckpointLabelBytes + round_up(stream_bytes, kWriteBytes) + wal::kBlock;
   if (reserved <= file_bytes_) return;
-  const std::uint64_t written = wal::kBlock + wal::whole_blocks(stream_bytes_ - buffered_);
+  const std::uint64_t written = kCheckpointLabelBytes + wal::whole_blocks(stream_bytes_ - buffered_);
   const wal::CutCheck uncut(file_, file_bytes_, std::min(written, file_bytes_));
   try {
     file_.allocate(file_bytes_, reserved - file_bytes_);
@@ -53,7 +57,7 @@ void CheckpointWriter::append(Bytes bytes) {
 void CheckpointWriter::flush() {
   const std::size_t padded = wal::whole_blocks(buffered_);
   std::memset(memory_.data() + buffered_, 0, padded - buffered_);
-  const std::uint64_t offset = wal::kBlock + stream_bytes_ - buffered_;
+  const std::uint64_t offset = kCheckpointLabelBytes + stream_bytes_ - buffered_;
   file_.expect_whole(file_bytes_);
   file_.write(offset, {memory_.data(), padded});
   buffered_ = 0;
@@ -62,7 +66,7 @@ void CheckpointWriter::flush() {
 void CheckpointWriter::finish() {
   reserve(stream_bytes_);
   flush();
-  const std::uint64_t written = wal::kBlock + wal::whole_blocks(stream_bytes_);
+  const std::uint64_t written = kCheckpointLabelBytes + wal::whole_blocks(stream_bytes_);
   const wal::CutCheck uncut(file_, file_bytes_, written);
   file_.resize(written);
   uncut.confirm();
@@ -72,7 +76,7 @@ void CheckpointWriter::finish() {
 
 std::filesystem::path CheckpointWriter::seal(CheckpointLabel label) {
   label.stream_bytes = stream_bytes_;
-  wal::write_label(file_, 0, kCheckpointMagic, bytes_of(label));
+  write_checkpoint_label(file_, label);
   file_.sync();
   file_.expect_whole(file_bytes_);
   return file_.path();
@@ -84,13 +88,29 @@ void CheckpointWriter::publish(const wal::Entry& entry, const CheckpointLabel& l
   file_.rename(entry.name(), file_bytes_);
 }
 
+void write_checkpoint_label(wal::File& file, const CheckpointLabel& label) {
+  wal::write_label(file, 0, kCheckpointMagic, bytes_of(label).first(wal::kLabelFieldBytes));
+  wal::write_label(file, wal::kBlock, kSequelMagic, bytes_of(label).subspan(wal::kLabelFieldBytes));
+}
+
+std::uint64_t checkpoint_stream_offset(const wal::File& file) {
+  return wal::version_of(file) <= 6 ? wal::kBlock : kCheckpointLabelBytes;
+}
+
 CheckpointLabel read_checkpoint_label(const wal::File& file) {
-  const auto stored = wal::read_first_label<CheckpointLabel>(file, kCheckpointMagic);
-  const auto label =
-      load<CheckpointLabel>(log::migrate_point(bytes_of(stored), offsetof(CheckpointLabel, end),
-                                               log::point_bytes(wal::version_of(file)))
-                                .data());
-  const std::uint64_t size = wal::kBlock + wal::whole_blocks(label.stream_bytes);
+  std::optional<Buffer> stored = wal::read_label(file, 0, kCheckpointMagic);
+  if (!stored) throw wal::Damage(file.path(), "its first block is not valid");
+  const std::uint64_t offset = checkpoint_stream_offset(file);
+  if (offset > wal::kBlock) {
+    const std::optional<Buffer> sequel = wal::read_label(file, wal::kBlock, kSequelMagic);
+    if (!sequel) throw wal::Damage(file.path(), "its second block is not valid");
+    append(*stored, *sequel);
+  }
+  stored->resize(sizeof(CheckpointLabel));
+  const auto label = load<CheckpointLabel>(
+      log::migrate_point(*stored, offsetof(CheckpointLabel, end), log::point_bytes(wal::version_of(file)))
+          .data());
+  const std::uint64_t size = offset + wal::whole_blocks(label.stream_bytes);
   if (file.size() != size)
     throw wal::Damage(file.path(), fmt::format("it has {} bytes, not {}", file.size(), size));
   return label;

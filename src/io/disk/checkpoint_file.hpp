@@ -85,6 +85,9 @@ class CheckpointWriter {
   bool published_ = false;
 };
 
+void write_checkpoint_label(wal::File& file, const CheckpointLabel& label);
+// Where the snapshot starts, in a file whose label is valid.
+std::uint64_t checkpoint_stream_offset(const wal::File& file);
 // Throws wal::Damage.
 CheckpointLabel read_checkpoint_label(const wal::File& file);
 // Blank if it has no checkpoint.

@@ -73,7 +73,7 @@ void Proofreader::read_checkpoint() {
   if (!folder_.directory().watches(folder_.checkpoint().name())) return;
   const wal::File file(folder_.checkpoint(), wal::File::Mode::read);
   const Mapping memory = wal::aligned_memory(kStepBytes);
-  std::uint64_t offset = wal::kBlock;
+  std::uint64_t offset = 0;
   Bytes chunk;
   const Source source = [&](MutableBytes to) {
     while (!to.empty()) {
@@ -93,6 +93,7 @@ void Proofreader::read_checkpoint() {
   };
   try {
     read_checkpoint_label(file);
+    offset = checkpoint_stream_offset(file);
     snapshot::read_preamble(source);
     snapshot::check(source);
   } catch (const Error& error) {

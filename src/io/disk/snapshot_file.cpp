@@ -25,9 +25,10 @@ ReadChunk plain_chunks(const fs::path& path) {
 
 ReadChunk checkpoint_chunks(const fs::path& path) {
   const auto file = std::make_shared<wal::File>(path, wal::File::Mode::read);
-  return [file, total = read_checkpoint_label(*file).stream_bytes, done = 0UL](MutableBytes to) mutable {
+  const std::uint64_t total = read_checkpoint_label(*file).stream_bytes;
+  return [file, total, start = checkpoint_stream_offset(*file), done = 0UL](MutableBytes to) mutable {
     const std::size_t size = std::min(to.size(), total - done);
-    if (size > 0) file->read(wal::kBlock + done, to.first(wal::whole_blocks(size)));
+    if (size > 0) file->read(start + done, to.first(wal::whole_blocks(size)));
     done += size;
     return to.first(size);
   };

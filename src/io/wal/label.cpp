@@ -10,6 +10,7 @@ constexpr std::uint32_t kVersion = 7;
 constexpr std::size_t kVersionAt = 8;
 constexpr std::size_t kFieldsAt = 16;
 constexpr std::size_t kChecksumAt = kBlock - sizeof(std::uint32_t);
+static_assert(kFieldsAt + kLabelFieldBytes == kChecksumAt);
 
 }  // namespace
 

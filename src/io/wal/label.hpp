@@ -8,6 +8,8 @@ namespace tidecast::wal {
 
 using log::checksum;
 
+constexpr std::size_t kLabelFieldBytes = kBlock - 20;
+
 // `magic` has eight characters.
 void write_label(File& file, std::uint64_t offset, std::string_view magic, Bytes fields);
 

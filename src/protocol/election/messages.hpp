@@ -8,14 +8,19 @@ namespace tidecast::election {
 
 // Flags are 0 or 1.
 
+enum class Call : std::uint64_t {
+  none,
+  last,     // All five voters would elect it, so any node that knows better must object now.
+  refused,  // They still would, though it has had an objection. So they have all lost that record.
+};
+
 struct VoteRequest {
   Epoch epoch;  // The one stood for.
   Epoch last_epoch;
   Position end;
   std::uint32_t round = 0;
   std::uint32_t trial = 0;  // A pre-vote, which changes nobody's epoch.
-  // All five voters would elect it, so any node that knows better must object now.
-  std::uint64_t is_last_call = 0;
+  Call call = Call::none;
 
   // Whether the candidate's log is at least as complete as this one.
   bool covers(const log::Point& log) const {

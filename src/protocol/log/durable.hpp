@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "log/point.hpp"
+#include "log/witness.hpp"
 
 namespace tidecast::log {
 
@@ -35,12 +35,6 @@ struct Hashed {
   std::uint64_t hash = 0;
 };
 
-// What a plain replica can say against old copies of the voters' folders.
-struct Witness {
-  Position acknowledged;  // It was told that its log is, up to here.
-  std::uint64_t finds_loss = 0;
-};
-
 // Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
 struct Kept {
   ClusterId cluster;
@@ -60,10 +54,14 @@ struct Recovered {
   std::optional<Hashed> kept_proof;
   Witness witness;
 
-  // For a plain replica.
-  static Recovered without_disk(const std::optional<Kept>& kept) {
-    if (!kept) return {};
-    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, kept->proven, kept->witness};
+  // For a plain replica, with the witness from its file.
+  static Recovered without_disk(const std::optional<Kept>& kept, Witness witness) {
+    if (!kept) return {.promise = {.cluster = witness.cluster}, .witness = witness};
+    // That file may have been behind, or out of use.
+    if (!witness || (kept->witness.cluster == witness.cluster &&
+                     kept->witness.is_beyond(witness.opening.epoch, witness.acknowledged)))
+      witness = kept->witness;
+    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, kept->proven, witness};
   }
 };
 

@@ -48,13 +48,6 @@ struct Shared {
   bool operator==(const Shared&) const = default;
 };
 
-// Whether two logs are sure to part before `position`, by their last cold starts. If those differ, the later
-// is in only one of them. So this needs no epoch in common.
-inline bool part_before(const EpochStart& one, const EpochStart& other, Position position) {
-  return one != EpochStart{} && other != EpochStart{} && one != other &&
-         std::max(one.position, other.position) < position;
-}
-
 // What the excerpts so far have shown of the log of one epoch's primary.
 class Outline {
  public:

@@ -86,31 +86,5 @@ TEST(Epochs, AreForgottenOnlyOnceApplied) {
   EXPECT_GT(applied.entries().size(), History::kMost);
 }
 
-TEST(ColdStarts, ShowWhereTwoLogsHavePartedAtTheLatest) {
-  const auto open = [](Point point, std::uint64_t tag, const Roster& roster) {
-    const Opening opening{tag, roster};
-    point.advance({{.size = kOpeningBytes,
-                    .kind = RecordKind::opening,
-                    .epoch = point.epoch.next(),
-                    .previous_epoch = point.epoch},
-                   bytes_of(opening)});
-    return point;
-  };
-  const auto have_parted = [](const Point& one, const Point& other) {
-    return part_before(one.cold_start, other.cold_start, one.position);
-  };
-  const Roster first{Incarnation{1}}, second{Incarnation{2}};
-  const Point copy = open({}, 1, first), own = open(copy, 2, first);
-  Point sound = open(own, 3, second), rolled_back = open(copy, 4, second);
-  for (std::size_t epochs = 0; epochs < 2 * History::kMost; ++epochs) {
-    sound = open(sound, 5, second);
-    rolled_back = open(rolled_back, 6, second);
-  }
-  EXPECT_TRUE(have_parted(own, rolled_back));
-  EXPECT_FALSE(have_parted(own, sound));
-  EXPECT_FALSE(have_parted(own, open(own, 7, first)));
-  EXPECT_FALSE(have_parted(own, Point{})) << "a point of an older version knows of none";
-}
-
 }  // namespace
 }  // namespace tidecast::log

@@ -22,6 +22,15 @@ void History::push(const EpochStart& start) {
   starts[size++] = start;
 }
 
+void Eras::push(const Era& era) {
+  if (size >= kMost) {
+    forgotten = ended.front().last;
+    std::shift_left(ended.begin(), ended.end(), 1);
+    size = kMost - 1;
+  }
+  ended[size++] = era;
+}
+
 void note_promotion(Calendar& calendar, const Record& record) {
   const RecordHeader& header = record.header;
   if (header.kind == RecordKind::site && header.discards() &&
@@ -48,7 +57,10 @@ void Point::advance(const Record& record) {
       reigns[primary_of(ended.tag)] = {ended, start};
     }
     history.push(start);
-    if (std::exchange(roster, opening.roster) != opening.roster) cold_start = start;
+    if (std::exchange(roster, opening.roster) != opening.roster) {
+      if (cold_start != EpochStart{}) eras.push({cold_start.tag, epoch, position});
+      cold_start = start;
+    }
     if (header.count > 0) site = is_restore(record) ? Site{} : site.after_skip(header.count - 1);
   } else if (header.kind == RecordKind::site) {
     site = load<Site>(record.body.data());
@@ -68,7 +80,7 @@ Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size) {
   Buffer migrated(stored.begin(), stored.end());
   const auto at = static_cast<std::ptrdiff_t>(std::min(offset + size, stored.size()));
   migrated.insert(migrated.begin() + at, sizeof(Point) - size, std::byte{});
-  if (size < sizeof(Point) && offset + sizeof(Point) <= migrated.size()) {
+  if (size < point_bytes(6) && offset + sizeof(Point) <= migrated.size()) {
     auto point = load<Point>(&migrated[offset]);
     point.lacks_older_times = point.sequence > Sequence{};
     point.latest_unix_ns = point.numbered_unix_ns;

@@ -45,6 +45,25 @@ struct History {
   void push(const EpochStart& start);
 };
 
+// The epochs from one cold start to the next.
+struct Era {
+  std::uint64_t tag = 0;  // Of its first opening.
+  Epoch last;             // Where the log ended as the next began.
+  Position end;
+};
+
+// A log's newest eras that have ended, oldest first.
+struct Eras {
+  static constexpr std::size_t kMost = 128;
+
+  std::uint64_t size = 0;
+  Epoch forgotten;  // The last epoch of the newest era that is no longer listed, or zero.
+  std::array<Era, kMost> ended{};
+
+  std::span<const Era> entries() const { return std::span(ended).first(std::min(size, kMost)); }
+  void push(const Era& era);
+};
+
 // All that the protocol needs to know of a log up to one record boundary. Plain: snapshots store it.
 struct Point {
   Position position;
@@ -65,6 +84,7 @@ struct Point {
   // The last epoch whose opening seated other incarnations, as an election by all five does. Zeros if there
   // has been none since a snapshot from before version 6.
   EpochStart cold_start;
+  Eras eras;  // Those that ended before version 7 may be missing. No witness is of one.
 
   // No write so far is stamped later than this. `older_ns` is such a bound for those that are left out.
   std::int64_t latest_possible_ns(std::int64_t older_ns = INT64_MAX) const {
@@ -78,11 +98,11 @@ struct Point {
 void note_promotion(Calendar& calendar, const Record& record);
 
 // A point ends before `capacity` in format version 1, `reigns` up to version 3, `site` in version 4,
-// and `latest_unix_ns` in version 5.
+// `latest_unix_ns` in version 5, and `eras` in version 6.
 constexpr std::size_t point_bytes(std::uint32_t version) {
   if (version <= 3) return version == 1 ? offsetof(Point, capacity) : offsetof(Point, reigns);
   if (version <= 5) return version == 4 ? offsetof(Point, site) : offsetof(Point, latest_unix_ns);
-  return sizeof(Point);
+  return version == 6 ? offsetof(Point, eras) : sizeof(Point);
 }
 // Stored bytes whose point at `offset` has only `size` bytes, as they would be now.
 Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size);

@@ -60,6 +60,9 @@ class Host {
   // Voters only, at the end of every turn.
   virtual void show_log(const LogStatus& status) = 0;
 
+  // Plain replicas only, at the end of every turn. It is for the next start, and need not get there.
+  virtual void show_witness(const log::Witness& witness) = 0;
+
   // The writes up to `last`, which were admitted at `admitted`, are in this primary's log.
   virtual void on_numbered(Sequence /*last*/, Instant /*admitted*/) {}
   // Whole records that the table has just applied.

@@ -3,8 +3,6 @@
 #include <optional>
 
 #include "base/clock.hpp"
-#include "log/epochs.hpp"
-#include "replication/log.hpp"
 #include "replication/messages.hpp"
 
 namespace tidecast::replication {
@@ -14,12 +12,8 @@ namespace tidecast::replication {
 // in the second case can standbys still confirm it after a record that it lacks was acknowledged.
 class Rival {
  public:
-  Rival(Instant now, Incarnation incarnation, Epoch epoch, const Log& own)
-      : incarnation_(incarnation),
-        epoch_(epoch),
-        outline_(epoch),
-        met_(now),
-        acknowledged_(own.known_acknowledged()) {}
+  Rival(Instant now, Incarnation incarnation, Epoch epoch, const log::Witness& witness)
+      : incarnation_(incarnation), epoch_(epoch), outline_(epoch), met_(now), witness_(witness) {}
 
   bool is(Incarnation incarnation, Epoch epoch) const {
     return incarnation == incarnation_ && epoch == epoch_;
@@ -28,14 +22,10 @@ class Rival {
   Epoch question() const { return outline_.question(); }
 
   // Its answer to a probe of this node's.
-  void on_answer(const Welcome& welcome, const log::Excerpt& excerpt, const Log& own) {
+  void on_answer(const Welcome& welcome, const log::Excerpt& excerpt) {
     if (lacked_at_ || Instant(Duration(welcome.nonce.asked_ns)) <= met_) return;
     outline_.add(excerpt);
-    const auto shared = outline_.compare(own.epochs().entries(), own.end().position);
-    const Position acknowledged = std::min(acknowledged_, own.known_acknowledged());
-    if ((shared && shared->most < acknowledged) ||
-        log::part_before(welcome.cold_start(), own.end().cold_start, acknowledged))
-      lacked_at_ = welcome.stamp;
+    if (witness_.judge(outline_, welcome.eras()) == log::Witness::Finding::lacks) lacked_at_ = welcome.stamp;
   }
   bool leads_without_acknowledged(const Marks& marks) const {
     return lacked_at_ && marks.vouched > *lacked_at_;
@@ -46,7 +36,7 @@ class Rival {
   Epoch epoch_;
   log::Outline outline_;
   Instant met_;
-  Position acknowledged_;  // By then.
+  log::Witness witness_;  // By then.
   std::optional<freshness::Stamp> lacked_at_;
 };
 

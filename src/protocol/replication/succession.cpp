@@ -81,6 +81,7 @@ void Succession::learn(NodeId voter, Tenure tenure) {
   if (tenure == kNewcomer || tenure <= newest_[voter]) return;
   if (tenure >= retiring(newest_[voter])) retired_ago_[voter] = heard_ago_[voter] = {};
   newest_[voter] = tenure;
+  has_heard_of_seat_ &= voter != node_;
 }
 
 void Succession::learn(const Tenures& tenures) {
@@ -115,8 +116,9 @@ void Succession::on_beacon(NodeId voter, const health::Beacon& beacon) {
   // could come to ignore a folder that the voters accept.
   for (NodeId seat = 0; seat < kVoters; seat++) {
     if (node_ < kVoters || seat != voter) learn(seat, beacon.newest[seat]);
-    if (beacon.newest[seat] == newest_[seat])
-      heard_ago_[seat] = std::max(heard_ago_[seat], as_age(beacon.retired_ns_ago[seat]));
+    if (beacon.newest[seat] != newest_[seat]) continue;
+    heard_ago_[seat] = std::max(heard_ago_[seat], as_age(beacon.retired_ns_ago[seat]));
+    has_heard_of_seat_ |= seat == node_;
   }
   if (!seated_ || voter == node_ || beacon.roster[node_] != *seated_) return;
   consulted_[voter] = true;

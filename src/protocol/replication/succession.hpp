@@ -55,6 +55,12 @@ class Succession {
   void pardon(Tenure vacated);
   // Meanwhile it confirms nothing, so that the later retirement cannot take effect.
   bool is_pardon_unsynced() const { return is_pardon_unsynced_; }
+  // A newcomer may be older than its seat's retirement, which only a beacon shows. Until then it confirms
+  // nothing, or a primary would give it the seat of its successor.
+  bool may_have_been_retired() const {
+    return own_ == kNewcomer &&
+           (!has_heard_of_seat_ || (retired_ago_[node_] == 0s && heard_ago_[node_] != 0s));
+  }
   // For a newcomer, on every turn until it is witnessed: its incarnation, while that has the seat.
   void on_seat(std::optional<Incarnation> seated);
   // Whether this folder may count as one that has joined. Until two other voters have synced a new tenure,
@@ -88,6 +94,7 @@ class Succession {
   const bool was_unanswered_ = !born_ && node_ < kVoters && held_[node_] == 0;  // In every earlier run.
   std::optional<NodeId> served_as_;
   bool is_pardon_unsynced_ = false;
+  bool has_heard_of_seat_ = false;  // From a beacon that knew its newest tenure.
   std::optional<Incarnation> seated_;
   // The other voters whose beacons have named that incarnation, and those that also repeated its tenure.
   std::bitset<kVoters> consulted_, witnesses_;

@@ -8,9 +8,8 @@ namespace {
 using log::kOpeningBytes;
 
 constexpr std::string_view kRefused =
-    "this voter will not lead, because another node holds acknowledged records that it lacks. Restart no "
-    "node, "
-    "and see \"Old copies of folders\" in guide/backup.md";
+    "this voter will not lead, because another node knows of acknowledged records that all the voters lack. "
+    "Restart no node, and see \"Old copies of folders\" in guide/backup.md";
 
 // Each turn copies and compares the rest.
 log::Promise without_replicas(log::Promise promise) {
@@ -72,15 +71,12 @@ election::Standing Voting::standing(Instant now, Lead lead) const {
 
 void Voting::answer_last_call(const frame::Message& message) {
   const auto request = message.head<election::VoteRequest>();
-  if (!request.is_last_call || message.affiliation.cluster != membership_.cluster()) return;
-  const Position known = log().known_acknowledged();
-  const auto epochs = log().epochs().entries();
-  const auto next = std::ranges::lower_bound(epochs, known, {}, &log::EpochStart::position);
-  if (next == epochs.begin()) return;
-  const election::Objection objection{std::prev(next)->epoch, known};
-  if (objection <= election::Objection{request.last_epoch, request.end}) return;
-  context_.on_voters_lack_acknowledged();
-  context_.send(message.sender, frame::Kind::vote, election::Vote{}, bytes_of(objection));
+  const log::Witness& witness = context_.witness;
+  if (message.affiliation.cluster != witness.cluster || !witness.is_beyond(request.last_epoch, request.end))
+    return;
+  if (request.call == election::Call::refused) context_.on_finding(log::Witness::Finding::lacks);
+  if (request.call != election::Call::last) return;
+  context_.send(message.sender, frame::Kind::vote, election::Vote{}, bytes_of(objection()));
 }
 
 void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& message) {
@@ -99,9 +95,7 @@ void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& messa
 void Voting::on_vote(Instant now, Lead lead, const frame::Message& message) {
   Bytes tail = message.tail();
   if (const auto objection = take<election::Objection>(tail)) {
-    const bool was_refused = last_call_.is_refused(log().end());
     last_call_.on_objection(*objection);
-    if (!was_refused && last_call_.is_refused(log().end())) context_.note(Host::Level::error, "{}", kRefused);
   } else if (message.sender < kVoters) {
     elector_.on_vote(message.sender, message.incarnation, message.head<election::Vote>(),
                      standing(now, lead));
@@ -140,15 +134,19 @@ std::optional<election::Victory> Voting::poll(Instant now, Lead lead) {
     return victory;
   }
   if (auto request = elector_.poll(now, self)) {
-    request->is_last_call = elector_.has_all_five() && last_call_.make(now, log().end());
-    request_votes(*request);
+    request_votes(now, *request);
     if (const auto wrong = date_warning(); wrong && !std::exchange(has_warned_of_date_, true))
       context_.note(Host::Level::warning, "{}", *wrong);
   }
   return std::nullopt;
 }
 
-void Voting::request_votes(const election::VoteRequest& request) {
+void Voting::request_votes(Instant now, election::VoteRequest request) {
+  const bool had_found_loss = last_call_.has_found_loss(log().end());
+  last_call_.on_objection(objection());  // Its own log may end before the last mark that it heard.
+  request.call = last_call_.make(now, request, elector_.has_all_five());
+  if (!had_found_loss && last_call_.has_found_loss(log().end()))
+    context_.note(Host::Level::error, "{}", kRefused);
   if (!request.trial) {
     on_standing();
     membership_.on_standing();
@@ -184,7 +182,7 @@ std::optional<std::string> Voting::date_warning() const {
 
 void Voting::add_warnings(std::vector<std::string>& found) const {
   if (const auto wrong = date_warning()) found.push_back(*wrong);
-  if (last_call_.is_refused(log().end())) found.emplace_back(kRefused);
+  if (last_call_.has_found_loss(log().end())) found.emplace_back(kRefused);
   retirement_.add_warnings(found);
   if (context_.settings.is_voter() && !log().is_epoch_open() && !log().can_apply() &&
       (log().is_full() || wait_for_room() > context_.timers().slow_opening())) {

@@ -59,7 +59,7 @@ class Voting {
   void on_vote_request(Instant now, Lead lead, const frame::Message& message);
   void on_vote(Instant now, Lead lead, const frame::Message& message);
   // At the primary's call.
-  void stand_now(Instant now, Lead lead) { request_votes(elector_.stand_now(now, standing(now, lead))); }
+  void stand_now(Instant now, Lead lead) { request_votes(now, elector_.stand_now(now, standing(now, lead))); }
 
   // A voter calls both on every turn, and acts on a victory between them.
   std::optional<election::Victory> poll(Instant now, Lead lead);
@@ -80,7 +80,10 @@ class Voting {
   bool has_new_replicas() const { return health_.replicas().size() != saved_replicas_.size(); }
   Duration wait_for_room() const;
   election::Standing standing(Instant now, Lead lead) const;
-  void request_votes(const election::VoteRequest& request);
+  void request_votes(Instant now, election::VoteRequest request);
+  election::Objection objection() const {
+    return {context_.witness.opening.epoch, context_.witness.acknowledged};
+  }
   std::optional<std::string> date_warning() const;
 
   Context& context_;

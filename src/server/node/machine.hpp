@@ -10,6 +10,7 @@
 #include "node/kept_table.hpp"
 #include "node/long_task.hpp"
 #include "node/table_file.hpp"
+#include "node/witness_file.hpp"
 #include "replication/peer.hpp"
 #include "trace/trace.hpp"
 #include "transfer/donor.hpp"
@@ -97,6 +98,7 @@ class Machine final : public replication::Host {
   void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) override;
   void hide_table() override { feed_.abort(); }
   void show_log(const LogStatus& status) override;
+  void show_witness(const log::Witness& witness) override { witness_file_->show(witness); }
   void on_numbered(Sequence last, Instant admitted) override { trace_->note(last, admitted); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
   void complete(replication::Report& report) override;
@@ -111,6 +113,7 @@ class Machine final : public replication::Host {
  private:
   void note_voters(const frame::Message& message);
   std::optional<log::Kept> kept_place() const;
+  bool is_no_witness();
   // On network B, for as long as there is none on A.
   const Address& catchup_address() const {
     return (*catchup_addresses_)[catchup_addresses_->front() ? 0 : 1];
@@ -142,6 +145,8 @@ class Machine final : public replication::Host {
   std::shared_ptr<disk::LogDuties> log_duties_ = std::make_shared<disk::LogDuties>();
   std::optional<disk::Disk> disk_;
   std::optional<DiskProbe> disk_probe_;
+  std::optional<WitnessFile> witness_file_;
+  std::string witness_trouble_;  // As last logged.
   std::optional<trace::TraceWriter> trace_;
   std::optional<transfer::Donor> donor_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;

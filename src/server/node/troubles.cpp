@@ -21,8 +21,10 @@ std::string describe_troubles(std::uint32_t bits) {
       "it reaches no voter of the other site, or none reaches it",
       "its TLS certificate is for another address",
       "other voters cannot reach its client port",
-      R"(it holds acknowledged records that the voters lack: see "Old copies of folders" in guide/backup.md)",
+      R"(it knows of acknowledged records that the voters lack: see "Old copies of folders" in guide/backup.md)",
       "an applier or sequencer thread has stalled, so it serves no read",
+      "it is no witness, since it cannot keep its mark beside `cluster_file`, and its log says why",
+      R"(it cannot tell whether the voters lack acknowledged records: see "Old copies of folders" in guide/backup.md)",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -24,6 +24,8 @@ enum class Trouble : std::uint8_t {
   client_port_unreached,
   voters_lack_acknowledged,
   table_held,
+  no_witness,
+  witness_forgotten,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

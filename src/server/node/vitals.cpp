@@ -140,6 +140,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   for (NodeId voter = 0; voter < kVoters; voter++) client_ports[voter] = peer.clients_of(voter);
   is_unreached = peer.handicaps().is_unreached(now);
   voters_lack_acknowledged = peer.voters_lack_acknowledged();
+  is_witness_forgotten = peer.finding() == log::Witness::Finding::cannot_tell;
   is_table_held = log.is_table_held();
   if (machine.disk()) disk = machine.disk()->glance();
   series = meters.series();

@@ -45,6 +45,7 @@ struct Vitals {
   std::array<Address, kVoters> client_ports;  // Of the other voters.
   bool is_unreached = false;                  // At its own.
   bool voters_lack_acknowledged = false;
+  bool is_witness_forgotten = false;
   bool is_table_held = false;  // By a thread that has stalled.
   std::optional<disk::Disk::Statistics> disk;
   resp::Series series;

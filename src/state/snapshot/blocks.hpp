@@ -67,8 +67,8 @@ class BlockReader {
     // For a T that begins with a point, which earlier versions stored shorter.
     template <Plain T>
     T as_point() const {
-      for (const std::size_t size :
-           {log::point_bytes(1), log::point_bytes(3), log::point_bytes(4), log::point_bytes(5)}) {
+      for (const std::size_t size : {log::point_bytes(1), log::point_bytes(3), log::point_bytes(4),
+                                     log::point_bytes(5), log::point_bytes(6)}) {
         if (body.size() + sizeof(log::Point) == sizeof(T) + size)
           return Block{kind, log::migrate_point(body, 0, size)}.as<T>();
       }
