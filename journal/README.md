@@ -127,6 +127,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [groups.md](groups.md) | How does a node return all of an account's positions at one number, and never lack one? |
 | [groups-arrears.md](groups-arrears.md) | How can one write change thousands of groups, and hold up no turn of its node? |
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
+| [sums-on-the-wire.md](sums-on-the-wire.md) | How does a library know that no bit flipped between it and its node? |
 | [client-threads.md](client-threads.md) | What does a write cost a client thread and each library, and what made it cheaper? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
 | [forks-and-threads.md](forks-and-threads.md) | Why is a forked child refused, and why does an outcome stay with its thread? |

@@ -24,7 +24,7 @@ A request is summed as it joins its batch, and the draft continues that checksum
 
 A `MULTI` is summed as it is gathered, and `EXEC` refuses one that has changed.
 
-It stays open for a connection's buffers, replies, and the moments between a check and the next checksum.
+The libraries' requests and replies [carry a checksum](../sums-on-the-wire.md), which covers the network and a connection's buffers.
 A record that changes after an applier has taken it is left to the state hash.
 
 ## Test
@@ -33,7 +33,8 @@ A record that changes after an applier has taken it is left to the state hash.
 
 `Sequencer.NorIsOneThatWasDamagedWhileItWasFilled` and `Transaction` show the later parts.
 
-`Sequencer.ARequestThatWasDamagedBeforeItsFirstChecksumIsNotApplied` shows what is still open, and is expected to fail.
+`Sums.NoFlippedBitOfAWriteIsAppliedOrAnswered` and `Connection.TakesNoReplyWithAFlippedBit` flip each bit in turn. In `test_sums.py` a relay damages a real library's write and read. With the library of 0.8.0, those tests stored 1000 as 9000 and read 1024 as 1025.
+Its test of a stock client shows the limit, and is expected to fail.
 
 ## Cost
 
@@ -54,5 +55,5 @@ A checksum after each record would have had 32 bits. But openings are told apart
 
 ## What is left
 
-No fix is left that ends it, for any interface. A request exists in memory before its first checksum is made. A flip there can turn it into another valid request, and every byte in the system is then the same as if the caller had asked for that one. A reply is likewise used after its last check.
-Software can only move those two moments. A checksum that the libraries made would move them to the caller's host, and would not help stock clients. That was not built. ECC memory closes them.
+A request exists in memory before its first checksum is made, and a reply is used after its last check. For a library those two moments are now in the caller's process, and for a stock client they are in the node.
+In the node, a thread also checks one form of a request and then makes and sums the next, so a flip during that one step is not found. Software can only move such moments. ECC memory closes them.
