@@ -3,6 +3,7 @@ import pytest
 
 from harness import NEEDS_ROOT
 from relay import Relay
+from sums import untagged
 from test_clients_sites import ADD, connect, sites  # noqa: F401
 from test_sites import site, start_sites  # noqa: F401
 from tidecast import Fenced, InDoubt
@@ -26,7 +27,7 @@ def test_a_lost_claim_fences_nobody_through_a_restart_of_all_voters(lab):
     lost = []
 
     def lose_first_claim(link, data):
-        words = data.split(b"\r\n")[2::2]
+        words = untagged(data).split(b"\r\n")[2::2]
         if lost or words[:3] != [b"CLAIM", b"desk", b"0"] or words[4] == b"%d" % (2**53 - 1):
             return data
         for number in range(3):

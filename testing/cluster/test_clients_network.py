@@ -83,7 +83,7 @@ def test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name(r
 
 def test_claims_that_never_arrive_fence_nobody_through_a_release_and_a_change_of_primary(relayed, relay):
     def lose(link, data):
-        words, none = data.decode().split("\r\n")[2::2], str(2**53 - 1)
+        words, none = untagged(data).decode().split("\r\n")[2::2], str(2**53 - 1)
         if words[0] != "CLAIM" or words[2] == none or (words[2], words[4]) == ("0", none):
             return data  # It cannot take the name.
         relayed.client().pipeline(meanwhile.pop(0))
