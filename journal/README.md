@@ -68,6 +68,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [site-link.md](site-link.md) | How do two sites reach each other, and how fast are they? |
 | [last-call.md](last-call.md) | How does a running node keep old copies of folders from winning an election? |
 | [witness.md](witness.md) | How does a replica that has crashed still notice old copies of folders? |
+| [holds-that-show.md](holds-that-show.md) | What can a guest learn of its own pauses, migrations and snapshots, and what should one do that learns nothing? |
 | [pings.md](pings.md) | How short can the window of a held clock be, and what does closing it cost? |
 
 ## The table and its writes

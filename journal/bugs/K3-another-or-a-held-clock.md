@@ -1,6 +1,6 @@
 # K3: reads on another clock, or on a held one
 
-Status: open.
+Status: limit.
 
 ## Found by
 
@@ -20,7 +20,9 @@ A forked child compares the clocks again.
 
 **A read that waits for nothing cannot know of a held clock.** Take a run without faults in which a replica serves a read. Now hold that machine with all its clocks just before the read, for 500 ms in which the primary applies a write, and delay its frames by as much.
 Its memory, its clocks and the frames that it has are the same in both runs, so it serves the read in both or in neither. Only an answer to a question sent after the read began could tell them apart.
-`timers.confirm_reads` has every read [wait for such an answer](../pings.md#reads-that-wait). That breaks the goal of 50 µs, so it is off by default, and the bug stays open there.
+`timers.confirm_reads` has every read [wait for such an answer](../pings.md#reads-that-wait). That breaks the goal of 50 µs, so it is off by default.
+
+**A hold that the hypervisor shows is refused,** and a node that was restored with its memory stops. A guest that cannot see holds starts only with `timers.confirm_reads` or its operator's statement. [Holds that show](../holds-that-show.md) has the design and its cost.
 
 **Late frames no longer hide a hold for 0.3 s.** Followers now [ping the primary](../pings.md), and a bound proves nothing beyond two periods of those pings.
 
@@ -31,7 +33,7 @@ So deadlines, clock bounds, stamps and election timers all see a suspend as a pa
 ## Test
 
 `TableFileTest.AReaderThatIsForkedOntoAnotherClockRefuses`. `TheClockOfDeadlinesCountsASuspend` uses a time namespace, which moves the real kernel's clocks apart as a suspend does, and two tests in `test_clocks.py` use `lab clock --suspend`.
-All failed without the fix. No real machine was suspended. The held clock has a test in `test_clocks.py` that is expected to fail.
+All failed without the fix. No real machine was suspended. Holds that show are tested in `vmclock_test.cpp`, `holds_test.cpp`, the simulator and `test_clocks.py`. The last also has the test of a hidden hold, which is expected to fail.
 
 ## Cost
 
@@ -46,7 +48,7 @@ Two other designs for suspends were weighed, and not built.
 
 ## What is left
 
-For a read that waits for nothing, no fix exists, as shown above. So the question is where waiting can be the default.
+A hold that nothing shows, in a strict pair too. For a read that waits for nothing, no fix exists, as shown above, and waiting cannot be the default where it matters.
 
 | Reads | Would waiting break a goal? |
 |---|---|
@@ -54,5 +56,4 @@ For a read that waits for nothing, no fix exists, as shown above. So the questio
 | Local, on the primary | Yes. Any standby may become the primary, and its reader's thread would then make about 7,000 single reads a second, where its share of the load is 312,000. |
 | Over TCP, on the primary | No. They need no ping, and take a heartbeat and a half. |
 
-So one fix is left to try, which narrows the bug and does not end it: confirm reads on the primary's port by default. It has not been built.
-The setting cannot do it, since it covers local readers too, and outlasts the role. A deposed primary would have to go on confirming until it has a follower's proof.
+Confirming reads on the primary's port alone would protect no replica, so it was not built.

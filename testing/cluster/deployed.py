@@ -81,7 +81,8 @@ class Deployed(ExitStack):
         settings = {**RELAXED, "timers.probe": "100ms", "data": "../var/data", "table": "../var/table",
                     "cluster_file": "../var/cluster", "table_group": "nogroup", "retransmit_buffer": "4MiB",
                     **(settings or {})}
-        (self.folder / "common.toml").write_text("".join(f"{k} = {v!r}\n" for k, v in settings.items()))
+        (self.folder / "common.toml").write_text(
+            "machine.never_held = true\n" + "".join(f"{k} = {v!r}\n" for k, v in settings.items()))
         hosts = [f"{self.ip(node)} nic{100 * self._segment + node}\n" for node in self.nodes]
         (self.folder / "hosts").write_text("".join(hosts))
         for host in (self.folder / f"host{node}" for node in self.nodes):

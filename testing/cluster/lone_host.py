@@ -30,6 +30,7 @@ class Host(ExitStack):
             table = "{folder}/table"
             memory = "1MiB"
             retransmit_buffer = "4MiB"
+            machine.never_held = true
             clients.trust_local_users = true
             """
 

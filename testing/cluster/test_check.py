@@ -23,7 +23,8 @@ def test_the_check_refuses_what_a_start_would(host, tmp_path, change, complaint)
     host.ip("link set lo up")
     tidecast("init", "--data", tmp_path / "data")
     settings = {"node": "0", "interface": "'nic_a'", "key_file": "'key'", "data": "'data'",
-                "table": "'table'", "memory": "'1MiB'", "clients.trust_local_users": "true"}
+                "table": "'table'", "memory": "'1MiB'", "clients.trust_local_users": "true",
+                "machine.never_held": "true"}
 
     def check():
         host.config.write_text("".join(f"{name} = {value}\n" for name, value in settings.items()))

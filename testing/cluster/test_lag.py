@@ -44,7 +44,7 @@ def test_the_bounds_hold_what_the_observer_sees(lab):
 @pytest.mark.timed
 def test_clocks_that_differ_by_a_second_and_drift_change_nothing(start_lab):
     lab = start_lab(6, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"})
-    lab.run("clock", "5,6", "--hold", "1s")
+    lab.run("clock", "5,6", "--hold", "1s", "--hidden")
     lab.run("clock", 6, "--slow", 0.0004)
     eventually(lambda: all(info["clock_faults"] and info["serving"] for info in map(lab.info, (5, 6))))
     lab.run("fault", "--to", 6, "--delay", f"{DELAY_US}us")

@@ -129,6 +129,7 @@ class Segment(ExitStack):
         timers = "\n".join(f"{name} = {value!r}" for name, value in RELAXED.items())
         for old, new in {"#node = 0": f"node = {node}\nlink = '{self.link}'\n{timers}\n"
                                       f"catchup.listen = '127.0.0.1:{7500 + node}'",
+                         "#machine.never_held": "machine.never_held",
                          '#interface = "eth1"': f"interface = 'nic{node}'",
                          "/var/lib/tidecast/data": f"data{node}",
                          "/run/tidecast/table": str(self.tables.get(node, f"table{node}")),

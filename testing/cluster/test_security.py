@@ -207,7 +207,7 @@ def test_check_finds_each_unusable_secret_and_starts_nothing(tmp_path, files):
     config = tmp_path / "node.toml"
     config.write_text('node = 5\ninterface = "lo"\nkey_file = "cluster.key"\ntable = "table"\n[clients]\n'
                       + "".join(f'{name} = "{path}"\n' for name, path in files.items())
-                      + "typed_passwords = true\n")
+                      + "typed_passwords = true\n[machine]\nnever_held = true\n")
     tidecast("keygen", tmp_path / "cluster.key")
     assert "valid for node 5" in tidecast("serve", "--check", "--config", config).stdout
     assert not list(tmp_path.glob("table*"))

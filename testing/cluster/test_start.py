@@ -22,6 +22,7 @@ def test_a_taken_metrics_port_ends_the_node_while_clients_wait(tmp_path):
                 memory = "1MiB"
                 retransmit_buffer = "4MiB"
                 clients.listen_fd = {port.fileno()}
+                machine.never_held = true
                 clients.trust_local_users = true
                 clients.sock_diag_fd = {diag.fileno()}
                 catchup.listen = "127.0.0.1:7500"

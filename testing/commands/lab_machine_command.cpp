@@ -17,7 +17,12 @@ const Command kLabClock(
       auto options = std::make_shared<ClockOptions>();
       command.add_option("nodes", options->nodes, "Like 3, 5-9,12, primary or all")->required();
       command.add_option("--hold", options->hold,
-                         "Stop them and their clocks for this long, as a hypervisor does");
+                         "Stop them and their clocks for this long, as a live migration does");
+      command.add_flag("--hidden", options->change.is_hidden, "Their vmclock devices do not show the hold")
+          ->needs("--hold");
+      command.add_flag("--restored", options->change.is_restore, "They show it as a restored snapshot")
+          ->needs("--hold")
+          ->excludes("--hidden");
       command
           .add_option("--suspend", options->suspend, "Stop them for this long, as a suspend to memory does")
           ->excludes("--hold");

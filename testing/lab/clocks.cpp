@@ -9,6 +9,7 @@
 #include "base/mapping.hpp"
 #include "lab/machine_state.hpp"
 #include "lab/process.hpp"
+#include "table/vmclock.hpp"
 
 namespace tidecast::lab {
 namespace {
@@ -26,10 +27,10 @@ fs::path machine_library() {
   fail("--machine-faults needs lab-machine.so: put it in {}", folder.string());
 }
 
-Mapping map_state(const NodeState& node) {
-  const Fd file(open(state_file(node).c_str(), O_RDWR | O_CLOEXEC));
+Mapping map_file(const fs::path& path) {
+  const Fd file(open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) fail("the nodes use the machine's own clock and disk: bring the lab up with --machine-faults");
-  return {sizeof(MachineState), PROT_READ | PROT_WRITE, MAP_SHARED, file.get()};
+  return {kPageBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get()};
 }
 
 void apply(const ClockChange& change, Instant stopped, MachineState& state) {
@@ -41,11 +42,23 @@ void apply(const ClockChange& change, Instant stopped, MachineState& state) {
   state.version++;
 }
 
+void show_hold(const ClockChange& change, const NodeState& node) {
+  const Mapping file = map_file(vmclock_file(node));
+  auto& page = *reinterpret_cast<table::VmclockPage*>(file.data());
+  page.disruption_marker++;
+  if (change.is_restore) page.vm_generation_counter++;
+}
+
 }  // namespace
+
+fs::path vmclock_file(const NodeState& node) { return node.log.parent_path() / "vmclock"; }
 
 void prepare_clock(const NodeState& node, bool has_own) {
   fs::remove(state_file(node));
-  if (has_own) std::ofstream(state_file(node)) << std::string(sizeof(MachineState), '\0');
+  if (!has_own) return;
+  std::ofstream(state_file(node)) << std::string(sizeof(MachineState), '\0');
+  const table::VmclockPage page{.flags = table::VmclockPage::kCountsRestores};
+  std::ofstream(vmclock_file(node)).write(reinterpret_cast<const char*>(&page), sizeof page);
 }
 
 std::vector<std::string> clock_wrapper(const NodeState& node) {
@@ -62,20 +75,23 @@ void change_clocks(const Lab& lab, const fault::NodeSet& nodes, const ClockChang
   fault::NodeSet running;
   for (const NodeState& node : lab.state().nodes) {
     if (!nodes[node.node]) continue;
-    states.push_back(map_state(node));
+    states.push_back(map_file(state_file(node)));
     running[node.node] = node.up && !node.paused;
   }
   lab.pause(running, std::nullopt);
   const Instant stopped = Clock::now();
   std::this_thread::sleep_for(change.hold + change.suspend);
   for (const Mapping& state : states) apply(change, stopped, *reinterpret_cast<MachineState*>(state.data()));
+  for (const NodeState& node : lab.state().nodes) {
+    if (nodes[node.node] && change.hold > 0s && !change.is_hidden) show_hold(change, node);
+  }
   lab.resume(running);
 }
 
 void delay_syncs(const Lab& lab, const fault::NodeSet& nodes, Duration delay) {
   for (const NodeState& node : lab.state().nodes) {
     if (nodes[node.node])
-      reinterpret_cast<MachineState*>(map_state(node).data())->sync_delay_ns = delay / 1ns;
+      reinterpret_cast<MachineState*>(map_file(state_file(node)).data())->sync_delay_ns = delay / 1ns;
   }
 }
 

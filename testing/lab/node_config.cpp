@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "lab/clocks.hpp"
 #include "lab/numbers.hpp"
 
 namespace tidecast::lab {
@@ -74,6 +75,8 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
         fmt::format("{}:{}", networks.back().catchup_host(node_), options.first_catchup_port));
   }
 
+  set("machine.never_held", true);  // A lab's nodes are held all together, or on purpose.
+  if (options.clocks) set("machine.vmclock", vmclock_file(node).string());
   set("clients.trust_local_users", true);
   set("clients.typed_passwords", true);
   set("idle", name(seat.idle));

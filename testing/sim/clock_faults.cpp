@@ -4,14 +4,20 @@
 
 namespace tidecast::sim {
 
-bool ClockFaults::hold(Process& process, Duration length) {
+bool ClockFaults::hold(Process& process, Duration length, bool shows) {
   if (process.is_paused()) return false;
   World& world = cluster_.world;
   const Instant held = process.clock().now();
-  open_window(process, false, length);
+  if (shows) {
+    windows_.try_emplace(process.node);
+  } else {
+    open_window(process, false, length);
+  }
   // The clock is put back just before the process runs again.
-  world.after(length, [&process, held] {
-    if (process.is_alive() && process.last_turn() <= held) process.clock().step(held - process.clock().now());
+  world.after(length, [&process, held, shows] {
+    if (!process.is_alive() || process.last_turn() > held) return;
+    process.clock().step(held - process.clock().now());
+    process.clock().hold_marker += shows;
   });
   process.pause_until(world.now() + length + 1ns);
   return true;
@@ -34,7 +40,7 @@ void ClockFaults::drift(Process& process, std::int64_t millionths, Duration leng
 bool ClockFaults::strike(Event fault, Process& process, Duration length) {
   Dice& dice = cluster_.world.dice;
   if (fault == Event::held_clock) {
-    if (!hold(process, length)) return false;
+    if (!hold(process, length, cluster_.scenario.shows_every_hold || length.count() % 2 != 0)) return false;
     // Frames that are as late as the clock hide the hold, which leaves only the bounds' expiry.
     if (dice.chance(0.3)) {
       cluster_.network.impose(fault::Rule{.to = fault::NodeSet().set(process.node), .delay = length},

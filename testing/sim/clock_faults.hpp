@@ -14,8 +14,8 @@ class ClockFaults {
  public:
   explicit ClockFaults(Cluster& cluster) : cluster_(cluster) {}
 
-  // Stops the process and its clock, as a hypervisor does.
-  bool hold(Process& process, Duration length);
+  // Stops the process and its clock, as a hypervisor does. A hold that shows excuses nothing.
+  bool hold(Process& process, Duration length, bool shows = false);
   void jump(Process& process, Duration by);
   void drift(Process& process, std::int64_t millionths, Duration length);
   // Strikes with held_clock, clock_jump or clock_drift. False if it does not apply now.

@@ -42,6 +42,27 @@ TEST_F(Clocks, AHoldThatLateFramesHideMisleadsOnlyUntilTheBoundExpires) {
   EXPECT_FALSE(process(kReplica).is_serving());
 }
 
+TEST_F(Clocks, AHoldThatShowsMisleadsNobodyThoughLateFramesHideIt) {
+  impose(fault::Rule{.to = nodes({kReplica}), .delay = 2 * kTimeout});
+  clocks().hold(process(kReplica), 2 * kTimeout, true);
+  for (int step = 0; step < 400; step++) {
+    run(0.01);
+    ASSERT_FALSE(step > 100 && process(kReplica).is_serving());
+  }
+  EXPECT_EQ(faults(kReplica), 1U);
+  trial->settle();
+}
+
+// Its deadline and its stamps from before the hold would still look recent.
+TEST_F(Clocks, APrimaryThatIsCutOffInAHoldThatShowsServesNothing) {
+  impose(fault::Rule{.to = nodes({0}), .delay = 16 * kTimeout});
+  clocks().hold(process(0), 8 * kTimeout, true);
+  run(8.01);
+  EXPECT_FALSE(process(0).is_serving());
+  EXPECT_FALSE(process(0).peer().is_primary());
+  trial->settle();
+}
+
 TEST_F(Clocks, EveryFollowerNoticesThatThePrimarysClockJumpedAhead) {
   clocks().jump(process(0), 4 * kTimeout);
   run(0.1);

@@ -2,6 +2,7 @@
 
 #include "freshness/clock_bound.hpp"
 #include "sim/world.hpp"
+#include "table/vmclock.hpp"
 
 namespace tidecast::sim {
 
@@ -32,6 +33,8 @@ class MachineClock {
     step({});
     rate_ = sound_rate_ + by;
   }
+
+  table::HoldMarker hold_marker{0};
 
  private:
   static std::int64_t draw_rate(Dice& dice) {

@@ -31,7 +31,9 @@ class Process final : public Port, public replication::Host {
   Machine& machine() { return machine_; }
   MachineClock& clock() { return clock_; }
   Instant last_turn() const { return last_turn_; }
-  bool is_serving() const { return clock_.now() < table_.publisher().deadline(); }
+  bool is_serving() const {
+    return clock_.now() < table_.publisher().deadline() && !table_.view().was_held();
+  }
   struct Effort {
     Duration busy{}, longest_turn{};
   };

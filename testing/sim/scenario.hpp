@@ -14,6 +14,7 @@ namespace tidecast::sim {
 struct Scenario {
   NodeId nodes = kVoters;
   replication::Timers timers;
+  bool shows_every_hold = false;  // Otherwise half of them show.
   std::size_t mtu = 1500;
   std::uint64_t capacity = 640 * 1024;  // Holds every key and full ONCE windows: the model knows no FULL.
   std::size_t ring_bytes = 0;

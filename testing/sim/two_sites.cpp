@@ -14,9 +14,10 @@ constexpr std::array<std::string_view, 4> kCommands{"pair", "alone", "switch", "
 
 void TwoSites::adapt(Dice& dice, Scenario& scenario) {
   using enum Event;
-  // A lease needs sound clocks, and a site its cluster's id.
+  // A lease needs sound clocks or holds that show, and a site its cluster's id.
+  scenario.shows_every_hold = true;
   std::erase_if(scenario.faults, [](Event fault) {
-    return fault == upgrade || fault == stray_write || (fault >= held_clock && fault <= clock_drift);
+    return fault == upgrade || fault == stray_write || fault == clock_jump || fault == clock_drift;
   });
   scenario.timers.site_lease = dice.spread(4 * scenario.timers.election, 32 * scenario.timers.election);
   scenario.faults_end = dice.between(150, 400) * scenario.timers.election;

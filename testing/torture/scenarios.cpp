@@ -104,7 +104,7 @@ class FailureRound : public Round {
     if (culprit == node) {
       faults_.network(fmt::format("partition {}", node));
       wait_for(run_, run_.staleness + 20ms);
-      faults_.clock(node, fmt::format("--hold {}ms", 300 + below(700)));
+      faults_.clock(node, fmt::format("--hold {}ms --hidden", 300 + below(700)));
       faults_.network("heal");
     } else {
       faults_.clock(culprit, "--slow 0.5");

@@ -138,6 +138,16 @@ void tell_of_prefix(const toml::table& common) {
   }
 }
 
+// Only a node's own host can tell whether it needs either setting.
+void tell_of_holds(const toml::table& common) {
+  if (common.at_path("machine.never_held") || common.at_path("timers.confirm_reads")) return;
+  say("A node in a virtual machine starts only if it has /dev/vmclock0 and the clock source tsc, which show "
+      "that it "
+      "was paused, migrated or restored. Otherwise put one of these lines in --settings:\n"
+      "  timers.confirm_reads = true  # Each read waits for a round trip to the primary.\n"
+      "  machine.never_held = true    # You state that none of those happens while a node runs.\n");
+}
+
 void make_missing_secrets(const fs::path& folder) {
   if (!fs::exists(folder / "cluster.key")) frame::generate_key_file(folder / "cluster.key");
   complete_passwords(folder);
@@ -461,6 +471,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   write_file(folder / "ops.env", environment(hosts, "ops", folder));
   write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
   tell_of_prefix(common.of_all);
+  tell_of_holds(common.of_all);
   if (has_partner) tell_of_other_users(folder, options.partner);
 }
 

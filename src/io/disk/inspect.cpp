@@ -133,8 +133,7 @@ void inspect_table(const fs::path& path, const Report& report) {
       mapped->has_let_go() && ::pread(file.get(), kept.get(), sizeof *kept, 0) == sizeof *kept;
   if (is_kept && fs::file_size(path) != mapped->view().size()) throw wal::Damage(path, "it is truncated");
   const table::Header& header = is_kept ? *kept : mapped->view().header();
-  const bool is_fresh =
-      mapped->shares_our_clock() && Clock::now().time_since_epoch().count() < header.deadline_ns;
+  const bool is_fresh = mapped->shares_our_clock() && mapped->view().is_fresh(Clock::now());
   report("size", fmt::format("{} bytes", mapped->view().size()));
   const std::uint64_t applied = header.applied;
   if (!table::Mark::is_intact(applied)) throw wal::Damage(path, "its header is damaged");

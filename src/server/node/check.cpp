@@ -14,6 +14,7 @@
 #include "node/catchup_address.hpp"
 #include "node/cluster_file.hpp"
 #include "node/held_ports.hpp"
+#include "node/holds.hpp"
 #include "node/secrets.hpp"
 #include "partner/access.hpp"
 #include "replication/capacity.hpp"
@@ -171,6 +172,7 @@ void check(const config::Config& config) {
         "Raise it, unless `tidecast status` shows a capacity of {} bytes or less",
         config.memory);
   }
+  HoldSignals::of_this_machine(config.machine.vmclock).require_enough_for(config);
 }
 
 }  // namespace tidecast::node

@@ -192,7 +192,7 @@ void Front::send_current(const Sink& sink, const std::stop_token& stop, bool may
     const Report report = mailbox_.ask([&] { return peer_.report(Clock::now()); });
     const bool is_excused = may_be_warm && report.condition == table::Condition::warm;
     if (table::is_of_site(report.condition) && !is_excused) fail("STALE {} 0", table::name(report.condition));
-    if (report.serving) break;
+    if (report.serving && !machine_.table().view().was_held()) break;
     if (Clock::now() > limit) fail("STALE {} 0", table::name(report.condition));
   }
   disk::send_backup(machine_.feed(), sink, stop, machine_.disk());

@@ -76,6 +76,7 @@ class Machine final : public replication::Host {
   void set_vouched(bool is_vouched) { is_vouched_ = is_vouched; }
 
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override {
+    exit_if_rolled_back();
     network_.send(to, kind, head, tail);
   }
   void flush() override { network_.flush(); }
@@ -111,6 +112,13 @@ class Machine final : public replication::Host {
   void note(Level level, std::string_view text) override;
 
  private:
+  // Such a node has forgotten its votes, its confirmations and which nonces it has used. Asked before each
+  // frame is sealed or believed, so whatever it still sends is a copy of what it sent the first time.
+  void exit_if_rolled_back() const {
+    if (vmclock_.may_be_rolled_back()) [[unlikely]]
+      exit_as_rolled_back();
+  }
+  [[noreturn]] static void exit_as_rolled_back();
   void note_voters(const frame::Message& message);
   std::optional<log::Kept> kept_place() const;
   bool is_no_witness();
@@ -123,6 +131,8 @@ class Machine final : public replication::Host {
   }
 
   const config::Config& config_;
+  const Fd vmclock_device_;
+  const table::Vmclock vmclock_ = vmclock_device_ ? table::Vmclock(vmclock_device_) : table::Vmclock();
   const Incarnation incarnation_;
   const OnVoters on_voters_;
   const transfer::Options transfer_options_;

@@ -30,7 +30,7 @@ std::size_t Finder::memory() const {
 GroupPage Finder::retry(Instant now, const Search& search) {
   const table::Header& header = view_.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
-  if (now.time_since_epoch().count() >= header.deadline_ns.load()) return {Viewer::stale(view_, now)};
+  if (!view_.is_fresh(now)) return {Viewer::stale(view_, now)};
 
   const bool has_members = std::exchange(gathered_in_, generation) == generation;
   const bool keeps_members = has_members && (proven_at_ || members_.are_unchanged());

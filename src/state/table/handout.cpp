@@ -63,7 +63,8 @@ std::optional<Delivery> Delivery::ask(const std::string& file, Duration patience
   Fd life = receive(line, label);
   int queued = 0;
   if (!life || ::ioctl(line.get(), FIONREAD, &queued) != 0 ||
-      queued / sizeof label * piece_bytes(label.identity.size) < label.identity.size)
+      queued / sizeof label <
+          label.vmclocks + (label.identity.size - 1) / piece_bytes(label.identity.size) + 1)
     return std::nullopt;
   return Delivery{label, std::move(life), std::move(line)};
 }
@@ -85,7 +86,7 @@ void Handout::send(int connection) const {
     std::memcpy(CMSG_DATA(rights), &number, sizeof number);
     return ::sendmsg(connection, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
   };
-  if (send_one(life)) std::ignore = std::ranges::all_of(pieces, send_one);
+  if (send_one(life) && (!vmclock || send_one(vmclock))) std::ignore = std::ranges::all_of(pieces, send_one);
   ::shutdown(connection, SHUT_WR);
 }
 

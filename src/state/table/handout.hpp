@@ -3,8 +3,8 @@
 // The table lies in memfds, its pieces, which the node seals once it has mapped them. The kernel then lets
 // nobody write to one, map it for writing, or change its size. The table's file holds only a Label. Whoever
 // connects to the socket beside that file gets messages that each have the Label and one descriptor: first a
-// pipe that ends when the node does, and then the pieces. So a reader need hold only one piece open at a
-// time.
+// pipe that ends when the node does, then the node's vmclock device if it has one, and then the pieces. So a
+// reader need hold only one piece open at a time.
 #pragma once
 
 #include <filesystem>
@@ -20,14 +20,15 @@ namespace tidecast::table {
 
 struct Label {
   Identity identity;
-  std::uint64_t run = 0;  // New at each start of the node.
+  std::uint64_t run = 0;       // New at each start of the node.
+  std::uint64_t vmclocks = 0;  // One or none.
 
   bool operator==(const Label&) const = default;
 };
 
 struct Handout {
   Label label;
-  Fd life;
+  Fd life, vmclock;
   std::vector<Fd> pieces;
 
   // It never waits. A reader that gets only a part asks again.
@@ -42,7 +43,7 @@ struct Delivery {
 
   // Empty if nobody listens there, or with `is_late` set if no answer came in time. Throws if it may not ask.
   static std::optional<Delivery> ask(const std::string& file, Duration patience, bool& is_late);
-  // It never waits. None after the last.
+  // It never waits. None after the last. Any vmclock device comes first.
   Fd take_piece() const;
 };
 

@@ -43,8 +43,7 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, Lis
   if (cursor.place >= 2 * kPlaces) return {kBadCursor};
   const Header& header = view.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
-  if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire))
-    return {Viewer::stale(view, now)};
+  if (!view.is_fresh(now)) return {Viewer::stale(view, now)};
 
   const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_acquire);
   const std::uint64_t book = header.book.load(std::memory_order_acquire);

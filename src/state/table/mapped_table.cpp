@@ -122,6 +122,8 @@ MappedTable::MappedTable(const Label& label, Condition reason) : MappedTable(lab
 MappedTable::MappedTable(Delivery delivery) : MappedTable(delivery.label) {
   life_ = std::move(delivery.life);
   life_file_ = file_at(life_);
+  if (label_.vmclocks != 0) vmclock_ = Vmclock(delivery.take_piece());
+  view_.watch(vmclock_.marker());
   for (std::size_t index = 0; !addresses_.piece(index).empty(); ++index)
     addresses_.cover(index, delivery.take_piece());
   if (const int cause = watch_node())

@@ -53,6 +53,7 @@ class MappedTable {
   std::atomic<bool> has_let_go_ = false;
   Condition last_condition_{};
   Addresses addresses_;
+  Vmclock vmclock_;
   View view_;
   Fd life_, stop_;
   std::pair<dev_t, ino_t> life_file_, stop_file_;

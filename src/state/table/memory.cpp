@@ -26,13 +26,16 @@ Memory::Memory(const Identity& identity) : addresses_(identity.size, kReadWrite)
 }
 
 Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
-               bool wants_kept, std::span<const int> door_cores)
+               bool wants_kept, std::span<const int> door_cores, const Fd& vmclock)
     : addresses_(identity.size, kReadWrite),
       handout_(std::make_unique<Handout>(Label{identity, unused_number()})),
       files_(std::make_unique<Files>(file, group, identity.size, door_cores)) {
   Identity& own = handout_->label.identity;
   own.clock = clock_identity();
   own.vacant = Slot::kVacantInFile;
+  if (vmclock) handout_->vmclock = Fd(::fcntl(vmclock.get(), F_DUPFD_CLOEXEC, 0));
+  if (vmclock && !handout_->vmclock) fail_errno("cannot keep the vmclock device for the table's readers");
+  handout_->label.vmclocks = vmclock ? 1 : 0;
   make_pieces();
   prefaulter_ = prefaulter_from(0);
   // Only now, so that a bad setting costs no kept table.

@@ -21,7 +21,7 @@ class Memory {
   // Replaces the table at `file`, and lets local readers open it there. The heap is not reserved yet.
   // If it `wants_kept`, it takes that table's bytes, provided that it has this identity and is of this boot.
   Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
-         bool wants_kept = false, std::span<const int> door_cores = {});
+         bool wants_kept = false, std::span<const int> door_cores = {}, const Fd& vmclock = {});
   Memory(Memory&&) noexcept;
   // A file stays, and its readers are told `stopped`.
   ~Memory();

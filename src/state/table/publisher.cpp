@@ -42,7 +42,7 @@ bool Publisher::has_sound_header() const {
   return storage_.has_its_fixtures() && shown >= applied_ && shown <= allowed_ &&
          header.last_discarded == last_discarded_.value && header.deadline_ns == deadline_ns_ &&
          header.book == book_.value && header.unconfirmed_ns == unconfirmed_ns_ &&
-         header.condition == condition_;
+         header.hold_marker == hold_marker_ && header.condition == condition_;
 }
 
 void Publisher::rewrite_header(Condition condition) {
@@ -54,6 +54,7 @@ void Publisher::rewrite_header(Condition condition) {
   set_last_discarded(last_discarded_);
   storage_.header().book.store(book_.value);
   storage_.header().unconfirmed_ns.store(unconfirmed_ns_);
+  storage_.header().hold_marker = hold_marker_;
   publish(applied_);
   withdraw(condition);  // Again, for a reader that saw the first and then hashed with the old secret.
 }

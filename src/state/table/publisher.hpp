@@ -57,6 +57,13 @@ class Publisher {
   Condition condition() const { return condition_; }
   // Refuses reads at once, those under way too, until the next serve_until().
   void withdraw(Condition condition);
+  // The machine's marker, if it has been held since the last on_hold(). Readers refuse meanwhile.
+  std::optional<std::uint64_t> new_hold() const {
+    const std::uint64_t marker = storage_.view.hold_marker();
+    return marker != hold_marker_ ? std::optional(marker) : std::nullopt;
+  }
+  // The deadline has been withdrawn, and no later one will rest on a time from before that hold.
+  void on_hold(std::uint64_t marker) { storage_.header().hold_marker = hold_marker_ = marker; }
 
   // Whether the header has its fixtures and what was stored here. It is
   // cheap enough for each turn.
@@ -72,6 +79,7 @@ class Publisher {
   std::optional<Totals> totals_;
   std::atomic<std::int64_t> deadline_ns_ = 0;
   std::int64_t unconfirmed_ns_ = 0;
+  std::uint64_t hold_marker_ = 0;
   Condition condition_ = Condition::starting;
 };
 

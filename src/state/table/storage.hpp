@@ -34,7 +34,7 @@ class Storage {
 
   Memory memory;
   Fixtures fixtures;
-  const View view;
+  View view;
   const std::uint64_t limit;
   const std::unique_ptr<Annex> annex;  // Null if it has none.
   Shadow shadow;

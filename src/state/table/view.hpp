@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "table/layout.hpp"
+#include "table/vmclock.hpp"
 
 namespace tidecast::table {
 
@@ -30,6 +31,19 @@ class View {
     return shadowed;
   }
   const Shadow* shadow() const { return shadow_; }
+  // The marker must outlive this view and its copies.
+  void watch(const HoldMarker& marker) { hold_marker_ = &marker; }
+  std::uint64_t hold_marker() const { return hold_marker_->load(std::memory_order_acquire); }
+
+  // Whether the machine has been held, and the writer has yet to withdraw the deadline from before that.
+  [[gnu::always_inline]] bool was_held() const {
+    return hold_marker() != header().hold_marker.load(std::memory_order_acquire);
+  }
+  // Whether a read that began at `now` may be served. The writer withdraws before it takes a new marker.
+  [[gnu::always_inline]] bool is_fresh(Instant now) const {
+    return !was_held() &&
+           now.time_since_epoch().count() < header().deadline_ns.load(std::memory_order_acquire);
+  }
 
   const Header& header() const { return *reinterpret_cast<const Header*>(base_); }
   const std::byte* at(std::uint64_t offset) const { return base_ + offset; }
@@ -227,6 +241,7 @@ class View {
   std::uint64_t slots_;
   std::uint64_t last_entry_;
   const Shadow* shadow_ = nullptr;
+  const HoldMarker* hold_marker_ = &kNeverHeld;
 };
 
 }  // namespace tidecast::table
