@@ -24,7 +24,7 @@ from urllib.request import urlopen
 from tidecast_cli import ROOT, tidecast
 
 sys.path.insert(0, str(ROOT / "build/clients/python"))
-from tidecast import Client, Error, Write, int64_at  # noqa: E402
+from tidecast import Client, Error, Write  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))
 PASSWORD = secrets.token_hex(24)
@@ -35,7 +35,7 @@ def library_client(name: str) -> Callable[[int], object]:
     """It finds the new primary itself."""
     client = Client(SERVERS, name=name, password=PASSWORD, tls_ca=CERTIFICATE, timeout=30)
     client.write(Write().put_default_int("count", 0))
-    return lambda _: client.write(Write().add("count", 0, 1))
+    return lambda _: client.write(Write().add("count", "value", 1))
 
 
 def claim_name(name: str) -> int:
@@ -140,13 +140,14 @@ if __name__ == "__main__":
         lab("start", "all", *(f"--set=clients.{name}={FOLDER / name}"
                               for name in ("tls_certificate", "tls_key", "passwords_file")))
         judge = stack.enter_context(Client(SERVERS, name="judge", password=PASSWORD, tls_ca=CERTIFICATE))
+        judge.declare("count", "INT")
         is_right = True
         for kind, make in ("stock", stock_client), ("library", library_client):
             if ARGUMENTS.only in (None, kind):
                 judge.write(Write().put_int("count", 0))
                 done = [seconds for seconds in fail_over(make) if seconds]
                 judge.write(Write().put("end", ""))
-                count = int64_at(judge.read("count").values[0] or b"")
+                [count] = judge.read_fields("count").fields
                 print(f"{kind}: {len(done)} of {ARGUMENTS.clients} wrote, and the count is {count}. "
                       f"Half took {statistics.median(done):.1f} s, and the last {max(done):.1f} s",
                       flush=True)

@@ -1,5 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
 import tidecast.Client;
@@ -23,14 +25,15 @@ public final class Finder {
       refusals += page.isServed() ? 0 : 1;
       for (int at = 0; at < page.keys().length; at++) {
         String key = new String(page.keys()[at], UTF_8);
+        ByteBuffer value = ByteBuffer.wrap(page.reading().values()[at]).order(ByteOrder.LITTLE_ENDIAN);
         String[] parts = key.split(":");
         if (key.compareTo(last) <= 0 || !parts[isAccount ? 1 : 2].equals(part)
-            || Long.parseLong(parts[1] + parts[2]) != page.reading().int64(at, 8)) {
+            || Long.parseLong(parts[1] + parts[2]) != value.getLong(8)) {
           throw new AssertionError("a wrong answer at " + key);
         }
         last = key;
-        sum += page.reading().int64(at, 0);
-        lasting -= page.reading().int64(at, 16);
+        sum += value.getLong(0);
+        lasting -= value.getLong(16);
       }
     }
     if (lasting != 0 || isAccount && sum != 0) {

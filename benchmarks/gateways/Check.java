@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import tidecast.Client;
-import tidecast.Range;
+import tidecast.Field;
 import tidecast.Reader;
 import tidecast.Reading;
 import tidecast.Source;
@@ -40,7 +40,7 @@ public final class Check {
     try (Write write = new Write()) {
       for (int call = 0; call < calls || client.pending() > 0; call++) {
         if (call < calls) {
-          client.submit(write.clear().add(keys[call], 8, 1).atMost(keys[call], 8, 1L << 40));
+          client.submit(write.clear().add(keys[call], "used", 1).atMost(keys[call], "used", 1L << 40));
         }
         expect(call < 4000 || client.next().isApplied());
       }
@@ -51,11 +51,11 @@ public final class Check {
   private long timeReads(Source source, int calls) {
     long start = System.nanoTime();
     for (int call = 0; call < calls; call++) {
-      Reading got =
-          source.read(Range.of(keys[call], 0, 8), Range.of(keys[call + 1], 0, 8), Range.of(keys[call + 2], 0, 8));
+      Reading got = source.readFields(
+          new Field(keys[call], "number"), new Field(keys[call + 1], "number"), new Field(keys[call + 2], "number"));
       refused += got.isServed() ? 0 : 1;
       for (int i = 0; i < 3 && got.isServed(); i++) {
-        expect(got.int64(i, 0) == numbers[call + i]);
+        expect(got.field(i).integer() == numbers[call + i]);
       }
     }
     return (System.nanoTime() - start) / calls;

@@ -25,13 +25,14 @@ static void expect(int holds) {
 }
 
 static long time_writes(tidecast_client* client, const Account* plan, long calls) {
+  const tidecast_value one = {"used", TIDECAST_INTEGER, 1}, most = {"used", TIDECAST_INTEGER, 1L << 40};
   tidecast_write* write = tidecast_write_new();
   const long start = nanoseconds();
   for (long call = 0; call < calls || tidecast_client_pending(client) > 0; call++) {
     if (call < calls) {
       tidecast_write_clear(write);
-      tidecast_write_clause(write, TIDECAST_ADD, plan[call].key, plan[call].size, 8, 1, NULL, 0);
-      tidecast_write_clause(write, TIDECAST_AT_MOST, plan[call].key, plan[call].size, 8, 1L << 40, NULL, 0);
+      tidecast_write_fields(write, TIDECAST_ADD, plan[call].key, plan[call].size, &one, 1);
+      tidecast_write_fields(write, TIDECAST_AT_MOST, plan[call].key, plan[call].size, &most, 1);
       expect(tidecast_client_submit(client, write) == 0);
     }
     if (call < 4000) continue;
@@ -46,16 +47,15 @@ static long time_writes(tidecast_client* client, const Account* plan, long calls
 static long time_reads(tidecast_client* client, tidecast_reader* reader, const Account* plan, long calls) {
   const long start = nanoseconds();
   for (const Account* three = plan; three < plan + calls; three++) {
-    tidecast_range ranges[3];
-    for (int i = 0; i < 3; i++) ranges[i] = (tidecast_range){{three[i].key, three[i].size}, 0, 8};
-    const tidecast_reading* got = reader ? tidecast_reader_read(reader, NULL, ranges, 3)
-                                         : tidecast_client_read(client, NULL, ranges, 3);
+    tidecast_field fields[3];
+    for (int i = 0; i < 3; i++) fields[i] = (tidecast_field){{three[i].key, three[i].size}, "number"};
+    const tidecast_reading* got = reader ? tidecast_reader_read_fields(reader, NULL, fields, 3)
+                                         : tidecast_client_read_fields(client, NULL, fields, 3);
     expect(got != NULL);
     refused += got->refusal != TIDECAST_SERVED;
     for (int i = 0; i < 3 && got->refusal == TIDECAST_SERVED; i++) {
-      int64_t number = -1;
-      tidecast_int64_at(got->values[i].data, got->values[i].size, 0, &number);
-      expect(number == three[i].number);
+      const tidecast_value* value = &got->records->fields[i];
+      expect(value->type == TIDECAST_INTEGER && value->number == three[i].number);
     }
   }
   return (nanoseconds() - start) / calls;

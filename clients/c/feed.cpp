@@ -1,5 +1,4 @@
 // The calls on feeds and mirrors. They only translate.
-#include <cstring>
 #include <variant>
 
 #include "translation.hpp"
@@ -17,7 +16,8 @@ struct tidecast_feed {
   template <class Feed, class CItem>
   struct Of {
     Feed source;
-    decltype(source.next()) last{};
+    decltype(source.next()) untaken{};  // While its records cannot be had.
+    SequenceNumber before{};            // The cursor until then.
     std::vector<CItem> items{};
   };
   using Changes = Of<ChangeFeed, tidecast_change>;
@@ -29,8 +29,10 @@ struct tidecast_feed {
   }
 
   std::variant<Changes, Values> kind;
+  bool with_records;
   std::optional<tidecast_mirror> mirror{};
-  tidecast_event event{};
+  tidecast_event event{};  // Its sequence is 0 if there is none.
+  Records records{};
   std::string cursor{};
   Results results{};
 };
@@ -59,41 +61,59 @@ tidecast_update to_item(const Update& update) {
 void point_to(tidecast_event& event, const tidecast_change* changes) { event.changes = changes; }
 void point_to(tidecast_event& event, const tidecast_update* updates) { event.updates = updates; }
 
-// An item as tidecast_feed_copy() lays it out.
-struct Flat {
-  std::array<std::int32_t, 4> numbers;
-  std::array<std::string_view, 3> texts;
-};
-
-std::int32_t size_of(const std::optional<std::string_view>& text) { return text ? text->size() : -1; }
-
-Flat flatten(const Change& change) {
-  return {{static_cast<std::int32_t>(change.kind), static_cast<std::int32_t>(change.offset),
-           size_of(change.key), size_of(change.bytes)},
-          {change.key, change.bytes}};
+void add_records(Records& records, ChangeFeed& feed, const Change& change) {
+  records.add(feed.record(change));
 }
-Flat flatten(const Update& update) {
-  return {{0, size_of(update.key), size_of(update.before), size_of(update.after)},
-          {update.key, update.before.value_or(""), update.after.value_or("")}};
+void add_records(Records& records, ValueFeed& feed, const Update& update) {
+  records.add(feed.record(update.key, update.before));
+  records.add(feed.record(update.key, update.after));
 }
 
-template <class Item>
-std::int64_t copy_event(std::uint64_t cursor, const std::optional<Event<Item>>& maybe, std::span<char> room) {
-  const Event<Item> event = maybe.value_or(Event<Item>());
-  const std::array<std::uint64_t, 4> head{cursor, event.sequence, static_cast<std::uint64_t>(event.unix_us),
-                                          event.changes.size()};
-  std::size_t size = sizeof head + event.changes.size() * sizeof Flat::numbers;
-  for (const Item& item : event.changes) {
-    for (const std::string_view text : flatten(item).texts) size += text.size();
+bool wants_records(const tidecast_feed_options* options) {
+  return options && whole(*options).with_records != 0;
+}
+
+// Sets the feed's event, and returns whether it has one.
+bool advance(tidecast_feed& feed, std::int64_t timeout_us) {
+  const auto next = [&](auto& kind) {
+    feed.event = {};
+    if (!kind.untaken) {
+      kind.before = kind.source.sequence();
+      kind.untaken = kind.source.next(std::chrono::microseconds(timeout_us));
+    }
+    if (!kind.untaken) return false;
+    kind.items.clear();
+    feed.records.clear();
+    for (const auto& item : kind.untaken->changes) {
+      kind.items.push_back(to_item(item));
+      if (feed.with_records) add_records(feed.records, kind.source, item);
+    }
+    feed.event = {to_c(kind.untaken->sequence), kind.untaken->unix_us, kind.items.size()};
+    point_to(feed.event, kind.items.data());
+    feed.records.attach(feed.event);
+    kind.untaken.reset();
+    return true;
+  };
+  return std::visit(next, feed.kind);
+}
+
+SequenceNumber cursor_of(const tidecast_feed& feed) {
+  const auto place = [](const auto& kind) { return kind.untaken ? kind.before : kind.source.sequence(); };
+  return std::visit(place, feed.kind);
+}
+
+void put_items(Copy& copy, const tidecast_event& event) {
+  const tidecast_record* record = event.records;
+  for (std::size_t at = 0; at < event.count; ++at) {
+    if (event.changes) {
+      const auto& [kind, offset, key, bytes] = event.changes[at];
+      copy.put(kind), copy.put(offset), copy.put(key), copy.put(bytes);
+    } else {
+      const auto& [key, before, after] = event.updates[at];
+      copy.put(key), copy.put(before), copy.put(after);
+    }
+    for (std::size_t left = event.record_count / event.count; left > 0; --left) copy.put(*record++);
   }
-  if (size > room.size()) return size;
-  auto* to = static_cast<char*>(mempcpy(room.data(), head.data(), sizeof head));
-  for (const Item& item : event.changes) {
-    const auto [numbers, texts] = flatten(item);
-    to = static_cast<char*>(mempcpy(to, numbers.data(), sizeof numbers));
-    for (const std::string_view text : texts) to += text.copy(to, text.size());
-  }
-  return size;
 }
 
 }  // namespace
@@ -102,8 +122,8 @@ tidecast_feed* tidecast_client_changes(tidecast_client* client, const tidecast_f
   return or_null([&] {
     const MirrorOptions all = to_options(options);
     if (!all.file.empty()) throw std::invalid_argument("only a mirror, or a feed from follow(), has a file");
-    return new tidecast_feed{
-        tidecast_feed::Changes{given(client).source.changes({all.prefixes, all.cursor})}};
+    return new tidecast_feed{tidecast_feed::Changes{given(client).source.changes({all.prefixes, all.cursor})},
+                             wants_records(options)};
   });
 }
 
@@ -111,7 +131,8 @@ tidecast_feed* tidecast_client_follow(tidecast_client* client, const tidecast_fe
   return or_null([&] {
     ValueFeed feed = given(client).source.follow(to_options(options));
     tidecast_mirror mirror{std::move(feed.mirror()), client::PerThread<Results>(false)};
-    return new tidecast_feed{tidecast_feed::Values{std::move(feed)}, std::move(mirror)};
+    return new tidecast_feed{tidecast_feed::Values{std::move(feed)}, wants_records(options),
+                             std::move(mirror)};
   });
 }
 
@@ -125,42 +146,40 @@ tidecast_mirror* tidecast_client_mirror(tidecast_client* client, const tidecast_
 void tidecast_feed_close(tidecast_feed* feed) { delete feed; }
 
 int tidecast_feed_next(tidecast_feed* feed, int64_t timeout_us, const tidecast_event** event) {
-  const auto next = [&](auto& kind) {
+  return or_else(-1, [&] {
     given(event) = nullptr;
-    const auto write = kind.source.next(std::chrono::microseconds(timeout_us));
-    if (!write) return 0;
-    kind.items.clear();
-    for (const auto& item : write->changes) kind.items.push_back(to_item(item));
-    given(feed).event = {to_c(write->sequence), write->unix_us, kind.items.size()};
-    point_to(given(feed).event, kind.items.data());
-    *event = &given(feed).event;
-    return 1;
-  };
-  return or_else(-1, [&] { return std::visit(next, given(feed).kind); });
-}
-
-int64_t tidecast_feed_copy(tidecast_feed* feed, uint64_t taken, int64_t timeout_us, char* to, size_t room) {
-  const auto copy = [&](auto& kind) {
-    given(to, room);
-    if (!kind.last || kind.last->sequence <= taken) {
-      kind.last.reset();  // Its views end here, even if next() throws.
-      kind.last = kind.source.next(std::chrono::microseconds(timeout_us));
-    }
-    return copy_event(kind.source.sequence(), kind.last, {to, room});
-  };
-  return or_else<int64_t>(-1, [&] { return std::visit(copy, given(feed).kind); });
-}
-
-const char* tidecast_feed_cursor(tidecast_feed* feed) {
-  return or_null([&] {
-    given(feed).cursor = std::visit([](const auto& kind) { return kind.source.cursor(); }, given(feed).kind);
-    return given(feed).cursor.c_str();
+    if (advance(given(feed), timeout_us)) *event = &feed->event;
+    return *event ? 1 : 0;
   });
 }
 
+int64_t tidecast_feed_copy(tidecast_feed* feed, uint64_t taken, int64_t timeout_us, char* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    Copy copy(given(to, room));
+    const tidecast_event& event = given(feed).event;
+    if (event.sequence.value <= taken) advance(*feed, timeout_us);
+    for (const std::uint64_t field :
+         {cursor_of(*feed).value, event.sequence.value, static_cast<std::uint64_t>(event.unix_us),
+          event.count, event.record_count})
+      copy.put(field);
+    put_items(copy, event);
+    return copy.size();
+  });
+}
+
+const char* tidecast_feed_cursor(tidecast_feed* feed) {
+  return or_null([&] { return (given(feed).cursor = cursor_of(given(feed)).text()).c_str(); });
+}
+
 const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, const tidecast_cursor* cursor) {
-  return or_null(
-      [&] { return given(feed).results.keep(given(feed).with_values().contents(from_c(cursor).place)); });
+  return or_null([&] {
+    ValueFeed& source = given(feed).with_values();
+    const Contents page = source.contents(from_c(cursor).place);
+    std::vector<Record> records;
+    for (std::size_t at = 0; feed->with_records && at < page.values.size(); at += 2)
+      records.push_back(source.record(*page.values[at], page.values[at + 1]));
+    return feed->results.with_records(feed->results.keep(page, page.cursor), records);
+  });
 }
 
 tidecast_mirror* tidecast_feed_mirror(tidecast_feed* feed) {
@@ -184,6 +203,22 @@ const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, const tide
   });
 }
 
+const tidecast_reading* tidecast_mirror_read_fields(tidecast_mirror* mirror, const tidecast_number* after,
+                                                    const tidecast_field* fields, size_t count) {
+  return or_null([&] {
+    return given(mirror).results.mine().read_fields(given(mirror).source, from_c(after),
+                                                    given(fields, count));
+  });
+}
+
+const tidecast_reading* tidecast_mirror_read_records(tidecast_mirror* mirror, const tidecast_number* after,
+                                                     const tidecast_bytes* keys, size_t count) {
+  return or_null([&] {
+    return given(mirror).results.mine().keep(
+        given(mirror).source.read_records_after(from_c(after), texts_of(keys, count)));
+  });
+}
+
 const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor) {
   return or_null([&] {
@@ -197,10 +232,5 @@ int tidecast_mirror_save(tidecast_mirror* mirror) {
 }
 
 const char* tidecast_mirror_trouble(tidecast_mirror* mirror) {
-  return or_null([&]() -> const char* {
-    const std::string text = given(mirror).source.trouble();
-    char* const kept = given(mirror).results.mine().outcome.make<char>(text.size() + 1).data();
-    text.copy(kept, text.size());
-    return kept;
-  });
+  return or_null([&] { return given(mirror).results.mine().keep_text(given(mirror).source.trouble()); });
 }

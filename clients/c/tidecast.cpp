@@ -18,6 +18,37 @@ std::uint32_t to_offset(std::int64_t number) {
   return number;
 }
 
+NamedValue to_named(const tidecast_value& value) {
+  if (value.type == TIDECAST_INTEGER) return {name_of(value.name), value.number};
+  if (value.type != TIDECAST_TEXT && value.type != TIDECAST_BYTES)
+    throw std::invalid_argument("a value's type must be TIDECAST_INTEGER, TIDECAST_TEXT or TIDECAST_BYTES");
+  return {name_of(value.name), text_of(value.data.data, value.data.size)};
+}
+
+Write& add_fields(Write& write, int verb, std::string_view key, std::span<const tidecast_value> values) {
+  if (verb == TIDECAST_PUT || verb == TIDECAST_DEFAULT || verb == TIDECAST_PATCH) {
+    std::vector<NamedValue> all;
+    std::ranges::transform(values, std::back_inserter(all), to_named);
+    if (verb == TIDECAST_PUT) return write.put_fields(key, all);
+    return verb == TIDECAST_DEFAULT ? write.put_default_fields(key, all) : write.patch_fields(key, all);
+  }
+  if (values.size() != 1) throw std::invalid_argument("that verb takes one field");
+  const auto [name, number, data] = to_named(values.front());
+  if (verb == TIDECAST_EQUALS)
+    return number ? write.equals(key, name, *number) : write.equals(key, name, data);
+  if (number && verb == TIDECAST_ADD) return write.add(key, name, *number);
+  if (number && verb == TIDECAST_AT_MOST) return write.at_most(key, name, *number);
+  if (number && verb == TIDECAST_AT_LEAST) return write.at_least(key, name, *number);
+  throw std::invalid_argument("that verb does not take such a field");
+}
+
+int change_layout(tidecast_number* at, auto change) {
+  return or_minus_one([&] {
+    const SequenceNumber number = change();
+    if (at) *at = to_c(number);
+  });
+}
+
 auto keep(tidecast_client* client, auto call) {
   return or_null([&] { return given(client).results.mine().keep(call()); });
 }
@@ -43,28 +74,16 @@ const char* tidecast_error_broken() { return why_broken.data(); }
 
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room) {
   if (or_minus_one([&] { given(reading), given(to, room); }) < 0) return 0;
-  const std::span values(reading->values, reading->count);
-  std::size_t size = (8 + values.size()) * sizeof(std::uint64_t) + reading->reason.size + reading->next.size;
-  for (const tidecast_bytes& value : values) size += value.size;
-  if (size > room) return size;
-  const auto put_number = [&](std::uint64_t number) {
-    to = std::copy_n(reinterpret_cast<const char*>(&number), sizeof number, to);
-  };
-  const auto put_bytes = [&](const tidecast_bytes& bytes) {
-    put_number(bytes.data ? bytes.size : UINT64_MAX);
-    to = std::copy_n(bytes.data, bytes.size, to);
-  };
+  Copy copy({to, room});
   for (const std::uint64_t field : {reading->refusal, reading->sequence.value, reading->sequence.book,
                                     reading->cursor.place, reading->cursor.seal, reading->count})
-    put_number(field);
-  put_bytes(reading->reason);
-  std::ranges::for_each(values, put_bytes);
-  put_bytes(reading->next);
-  return size;
-}
-
-int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* number) {
-  return or_minus_one([&] { given(number) = int64_at(text_of(value, size), offset); });
+    copy.put(field);
+  copy.put(reading->reason);
+  for (const tidecast_bytes& value : std::span(reading->values, reading->count)) copy.put(value);
+  copy.put(reading->record_count);
+  for (const tidecast_record& record : std::span(reading->records, reading->record_count)) copy.put(record);
+  copy.put(reading->next);
+  return copy.size();
 }
 
 tidecast_reader* tidecast_reader_open(const char* table) {
@@ -83,6 +102,21 @@ const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, const tide
       [&] { return given(reader).results.read(given(reader).source, from_c(after), given(ranges, count)); });
 }
 
+const tidecast_reading* tidecast_reader_read_fields(tidecast_reader* reader, const tidecast_number* after,
+                                                    const tidecast_field* fields, size_t count) {
+  return or_null([&] {
+    return given(reader).results.read_fields(given(reader).source, from_c(after), given(fields, count));
+  });
+}
+
+const tidecast_reading* tidecast_reader_read_records(tidecast_reader* reader, const tidecast_number* after,
+                                                     const tidecast_bytes* keys, size_t count) {
+  return or_null([&] {
+    return given(reader).results.keep(
+        given(reader).source.read_records_after(from_c(after), texts_of(keys, count)));
+  });
+}
+
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor) {
   return or_null([&] {
@@ -94,8 +128,17 @@ const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, const tide
                                              const char* pattern, const tidecast_bytes* parts, size_t count,
                                              const char* from, size_t from_size) {
   return or_null([&] {
-    return given(reader).results.find(given(reader).source, from_c(after), pattern, given(parts, count),
-                                      text_of(from, from_size));
+    return given(reader).results.keep(given(reader).source.find(
+        pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
+  });
+}
+
+const tidecast_reading* tidecast_reader_find_records(tidecast_reader* reader, const tidecast_number* after,
+                                                     const char* pattern, const tidecast_bytes* parts,
+                                                     size_t count, const char* from, size_t from_size) {
+  return or_null([&] {
+    return given(reader).results.keep(given(reader).source.find_records(
+        pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
   });
 }
 
@@ -147,6 +190,23 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
       case TIDECAST_PATCH_INT: return given(write).patch_int(name, offset, number);
       default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
     }
+  });
+}
+
+int tidecast_write_fields(tidecast_write* write, int verb, const char* key, size_t key_size,
+                          const tidecast_value* values, size_t count) {
+  return or_minus_one([&] { add_fields(given(write), verb, text_of(key, key_size), given(values, count)); });
+}
+
+int tidecast_write_bound(tidecast_write* write, int verb, const tidecast_field* field,
+                         const tidecast_field* bound) {
+  return or_minus_one([&]() -> Write& {
+    const Field own = from_c(given(field)), other = from_c(given(bound));
+    if (verb == TIDECAST_AT_MOST_KEY)
+      return given(write).at_most_key(own.key, own.name, other.key, other.name);
+    if (verb == TIDECAST_AT_LEAST_KEY)
+      return given(write).at_least_key(own.key, own.name, other.key, other.name);
+    throw std::invalid_argument("that verb takes no bound");
   });
 }
 
@@ -229,6 +289,22 @@ const tidecast_reading* tidecast_client_read(tidecast_client* client, const tide
   });
 }
 
+const tidecast_reading* tidecast_client_read_fields(tidecast_client* client, const tidecast_number* after,
+                                                    const tidecast_field* fields, size_t count) {
+  return or_null([&] {
+    return given(client).results.mine().read_fields(given(client).source, from_c(after),
+                                                    given(fields, count));
+  });
+}
+
+const tidecast_reading* tidecast_client_read_records(tidecast_client* client, const tidecast_number* after,
+                                                     const tidecast_bytes* keys, size_t count) {
+  return or_null([&] {
+    return given(client).results.mine().keep(
+        given(client).source.read_records_after(from_c(after), texts_of(keys, count)));
+  });
+}
+
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor) {
   return keep(client, [&] { return given(client).source.list(text_of(prefix, size), from_c(cursor)); });
@@ -238,11 +314,42 @@ const tidecast_reading* tidecast_client_find(tidecast_client* client, const tide
                                              const char* pattern, const tidecast_bytes* parts, size_t count,
                                              const char* from, size_t from_size) {
   return or_null([&] {
-    return given(client).results.mine().find(given(client).source, from_c(after), pattern,
-                                             given(parts, count), text_of(from, from_size));
+    return given(client).results.mine().keep(given(client).source.find(
+        pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
+  });
+}
+
+const tidecast_reading* tidecast_client_find_records(tidecast_client* client, const tidecast_number* after,
+                                                     const char* pattern, const tidecast_bytes* parts,
+                                                     size_t count, const char* from, size_t from_size) {
+  return or_null([&] {
+    return given(client).results.mine().keep(given(client).source.find_records(
+        pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
   });
 }
 
 int tidecast_client_sequence(const tidecast_client* client, tidecast_number* sequence) {
   return or_minus_one([&] { given(sequence) = to_c(given(client).source.sequence()); });
+}
+
+int tidecast_client_declare(tidecast_client* client, const char* pattern, const char* fields,
+                            tidecast_number* at) {
+  return change_layout(at, [&] { return given(client).source.declare(&given(pattern), &given(fields)); });
+}
+
+int tidecast_client_adopt(tidecast_client* client, const char* pattern, const char* fields,
+                          tidecast_number* at) {
+  return change_layout(at, [&] { return given(client).source.adopt(&given(pattern), &given(fields)); });
+}
+
+int tidecast_client_drop_layout(tidecast_client* client, const char* pattern, tidecast_number* at) {
+  return change_layout(at, [&] { return given(client).source.drop_layout(&given(pattern)); });
+}
+
+const char* tidecast_client_layouts(tidecast_client* client) {
+  return or_null([&] {
+    std::string lines;
+    for (const std::string& layout : given(client).source.layouts()) lines += layout + "\n";
+    return given(client).results.mine().keep_text(lines);
+  });
 }

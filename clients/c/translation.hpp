@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "client/per_thread.hpp"
+#include "records.hpp"
 #include "tidecast/client.hpp"
 #include "tidecast/tidecast.h"
 
@@ -76,10 +77,16 @@ inline ListCursor from_c(const tidecast_cursor* cursor) {
 }
 inline tidecast_number to_c(SequenceNumber number) { return {number.value, number.book}; }
 
-// An empty view may have no address, which here would mean a missing key.
-inline tidecast_bytes to_c(std::string_view text) { return {text.empty() ? "" : text.data(), text.size()}; }
-inline tidecast_bytes to_c(const std::optional<std::string_view>& value) {
-  return value ? to_c(*value) : tidecast_bytes{};
+inline std::vector<std::string_view> texts_of(const tidecast_bytes* items, std::size_t count) {
+  std::vector<std::string_view> texts;
+  texts.reserve(count);
+  for (const auto& [data, size] : given(items, count)) texts.push_back(text_of(data, size));
+  return texts;
+}
+
+inline std::string_view name_of(const char* name) { return name ? name : Field().name; }
+inline Field from_c(const tidecast_field& field) {
+  return {text_of(field.key.data, field.key.size), name_of(field.name)};
 }
 
 // Room for what the calls on a Reader or a Client return.
@@ -91,12 +98,15 @@ struct Results {
     return keep(source.read_ranges_after(after, ranges), 0);
   }
 
-  const tidecast_reading* find(auto& source, SequenceNumber after, const char* pattern,
-                               std::span<const tidecast_bytes> parts, std::string_view from) {
-    std::vector<std::string_view> texts;
-    texts.reserve(parts.size());
-    for (const auto& [data, size] : parts) texts.push_back(text_of(data, size));
-    GroupPage page = source.find(pattern ? pattern : "", texts, from, after);
+  const tidecast_reading* read_fields(auto& source, SequenceNumber after,
+                                      std::span<const tidecast_field> asked) {
+    fields.clear();
+    for (const tidecast_field& field : asked) fields.push_back(from_c(field));
+    const FieldReading got = source.read_fields_after(after, fields);
+    return with_records(keep(got, 0), std::span(&got.fields, got ? 1 : 0));
+  }
+
+  tidecast_reading* keep(GroupPage page) {
     std::vector<std::optional<std::string_view>> pairs(2 * page.keys.size());
     for (std::size_t at = 0; at < page.keys.size(); ++at) {
       pairs[2 * at] = page.keys[at];
@@ -106,10 +116,24 @@ struct Results {
     return keep(page, 0, page.cursor);
   }
 
-  const tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
-  const tidecast_reading* keep(const Contents& page) { return keep(page, page.cursor); }
+  tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
+  tidecast_reading* keep(const RecordReading& got) { return with_records(keep(got, 0), got.records); }
+  tidecast_reading* keep(const RecordPage& page) { return with_records(keep(GroupPage(page)), page.records); }
 
-  const tidecast_reading* keep(const Reading& got, ListCursor cursor, std::string_view next = {}) {
+  tidecast_reading* with_records(tidecast_reading* kept, const auto& all) {
+    records.clear();
+    for (const auto& record : all) records.add(record);
+    records.attach(*kept);
+    return kept;
+  }
+
+  const char* keep_text(std::string_view text) {
+    char* const kept = outcome.make<char>(text.size() + 1).data();
+    text.copy(kept, text.size());
+    return kept;
+  }
+
+  tidecast_reading* keep(const Reading& got, ListCursor cursor, std::string_view next = {}) {
     const std::size_t count = got.values.size();
     const auto kept = reading.make<tidecast_reading>(1, count * sizeof(tidecast_bytes));
     auto* const values = reinterpret_cast<tidecast_bytes*>(client::ResultBlock::room_after(kept));
@@ -141,6 +165,8 @@ struct Results {
   auto results() { return std::array{&reading, &outcome}; }
 
   std::vector<Range> ranges{};
+  std::vector<Field> fields{};
+  Records records{};
   client::ResultBlock reading{}, outcome{};
 };
 

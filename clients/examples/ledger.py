@@ -2,6 +2,7 @@
 
 usage: ledger.py HOST:PORT PREFIX FOLDER
 
+Each position's layout must be one number.
 It logs in as `tidecast` commands do, and needs only the read role.
 """
 import os
@@ -10,13 +11,13 @@ import sys
 import time
 from pathlib import Path
 
-from tidecast import Client, int64_at
+from tidecast import Client, Record
 
 STORE_EVERY, SAVE_EVERY = 0.1, 1  # Seconds. Save a large mirror less often.
 
 
-def amount(value: bytes | None) -> int:
-    return 0 if value is None else int64_at(value)
+def amount(record: Record | None) -> int:
+    return 0 if record is None else int(record["value"])
 
 
 def main(server: str, prefix: str, folder: str) -> None:
@@ -30,13 +31,13 @@ def main(server: str, prefix: str, folder: str) -> None:
                     password=Path(password_file).read_text("utf-8-sig").split()[0] if password_file else None,
                     tls_ca=os.environ.get("TIDECAST_TLS_CA"))
 
-    with client.follow(prefix, Path(folder, "positions.mirror"), cursor) as feed:
+    with client.follow(prefix, Path(folder, "positions.mirror"), cursor, records=True) as feed:
         def book(sequence: int, key: bytes, change: int) -> None:
             ledger.execute("INSERT INTO entries VALUES (?, ?, ?)", (sequence, key, change))
 
         if cursor is None:  # The opening balances.
-            for key, value in feed.contents():
-                book(feed.sequence, key, amount(value))
+            for key, record in feed.contents():
+                book(feed.sequence, key, amount(record))
             ledger.execute("INSERT INTO progress VALUES (?)", [feed.cursor])
 
         stored = saved = time.monotonic()

@@ -12,7 +12,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from tidecast import Client, Status, Write, encode_int64, int64_at
+from tidecast import Client, Status, Write
 
 
 def connect(server: str, name: str) -> Client:
@@ -31,16 +31,18 @@ def bookings(count_key: str, lines: Iterable[tuple[int, str]], bad_lines: list[s
             return
         account, instrument, quantity = fill.groups()
         key = f"position:{account}:{instrument}"
-        write = Write().equals(count_key, 0, encode_int64(booked)).add(count_key, 0, 1)
-        yield write.put_default_int(key, 0).add(key, 0, int(quantity))
+        write = Write().equals(count_key, "value", booked).add(count_key, "value", 1)
+        yield write.put_default_int(key, 0).add(key, "value", int(quantity))
 
 
 def main(server: str, name: str, path: str) -> None:
     count_key = f"booked:{name}"
     with connect(server, name) as client, open(path, encoding="utf-8-sig") as fills:
+        client.declare("position:?:*", "INT")
+        client.declare("booked:?", "INT")
         # A name with requests but no count has booked a line with each request.
         client.write(Write().put_default_int(count_key, client.last_request()))
-        booked = int64_at(client.read(count_key).values[0] or b"")
+        [booked] = client.read_fields(count_key).fields
         print(f"resuming after line {booked}", flush=True)
         rest = itertools.islice(enumerate(fills), booked, None)
         bad_lines: list[str] = []

@@ -58,6 +58,28 @@ typedef struct {
   uint32_t size; /* Or TIDECAST_WHOLE. */
 } tidecast_range;
 
+/* A field of a key that has a layout. In this and the next, a `name` of NULL means "value". */
+typedef struct {
+  tidecast_bytes key;
+  const char* name;
+} tidecast_field;
+
+enum { TIDECAST_MISSING, TIDECAST_INTEGER, TIDECAST_TEXT, TIDECAST_BYTES, TIDECAST_PART };
+
+/* What a field holds, or what a write gives it. Look at `type` first, since a missing limit is not 0. */
+typedef struct {
+  const char* name;
+  uint64_t type;
+  int64_t number;
+  tidecast_bytes data;
+} tidecast_value;
+
+/* A key with no layout has no fields. Records end with the thread that read them. */
+typedef struct {
+  const tidecast_value* fields;
+  size_t count;
+} tidecast_record;
+
 enum {
   TIDECAST_SERVED,
   TIDECAST_STALE,
@@ -73,17 +95,17 @@ typedef struct {
   tidecast_bytes reason;
   const tidecast_bytes* values; /* One for each range, or the keys of a listing. */
   size_t count;
-  tidecast_cursor cursor; /* Of a listing. */
-  tidecast_bytes next;    /* Of a find: `from` for the next page. Empty after the last. */
+  tidecast_cursor cursor;         /* Of a listing. */
+  tidecast_bytes next;            /* Of a find: `from` for the next page. Empty after the last. */
+  const tidecast_record* records; /* One for each key. From a read of fields: one, which has those. */
+  size_t record_count;
 } tidecast_reading;
 
 /* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that
- * is more than `room`, nothing is copied. The copy holds the refusal, sequence, cursor and count, and then
- * `reason`, each value and `next` as a size (-1 for none) and its bytes. Numbers are unaligned int64_t. */
+ * is more than `room`, the copy is incomplete. It holds the refusal, sequence, cursor, count, reason, values,
+ * record_count, records and `next`. A record is its count, and each field's type, number, name and data.
+ * Numbers are unaligned int64_t. Bytes and names are a size (-1 for none), and then so many bytes. */
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room);
-
-/* Fails if the value is too short, or if those eight bytes are all text. */
-int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* number);
 
 typedef struct tidecast_reader tidecast_reader;
 
@@ -93,12 +115,19 @@ void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds)
 /* `after` is the least number that the state must reflect, or NULL. */
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_reader_read_fields(tidecast_reader* reader, const tidecast_number* after,
+                                                    const tidecast_field* fields, size_t count);
+const tidecast_reading* tidecast_reader_read_records(tidecast_reader* reader, const tidecast_number* after,
+                                                     const tidecast_bytes* keys, size_t count);
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor);
 /* The reading's values are a key, its value, the next key, and so on. For the first page, `from` is empty. */
 const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, const tidecast_number* after,
                                              const char* pattern, const tidecast_bytes* parts, size_t count,
                                              const char* from, size_t from_size);
+const tidecast_reading* tidecast_reader_find_records(tidecast_reader* reader, const tidecast_number* after,
+                                                     const char* pattern, const tidecast_bytes* parts,
+                                                     size_t count, const char* from, size_t from_size);
 
 #define TIDECAST_FOREVER INT64_MAX
 
@@ -132,6 +161,13 @@ void tidecast_write_clear(tidecast_write* write);
 /* Adds a clause, and copies its arguments. Those that its verb does not take are ignored. */
 int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
                           int64_t number, const char* bytes, size_t size);
+/* The same by name. PUT, DEFAULT and PATCH take a record's fields. ADD, AT_MOST, AT_LEAST and EQUALS take
+ * one. */
+int tidecast_write_fields(tidecast_write* write, int verb, const char* key, size_t key_size,
+                          const tidecast_value* values, size_t count);
+/* AT_MOST_KEY or AT_LEAST_KEY, by name. */
+int tidecast_write_bound(tidecast_write* write, int verb, const tidecast_field* field,
+                         const tidecast_field* bound);
 int tidecast_write_unchanged(tidecast_write* write, const char* key, size_t key_size,
                              const tidecast_number* sequence);
 
@@ -189,12 +225,28 @@ int tidecast_client_wait_remote(tidecast_client* client, const tidecast_number* 
 
 const tidecast_reading* tidecast_client_read(tidecast_client* client, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_client_read_fields(tidecast_client* client, const tidecast_number* after,
+                                                    const tidecast_field* fields, size_t count);
+const tidecast_reading* tidecast_client_read_records(tidecast_client* client, const tidecast_number* after,
+                                                     const tidecast_bytes* keys, size_t count);
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor);
 const tidecast_reading* tidecast_client_find(tidecast_client* client, const tidecast_number* after,
                                              const char* pattern, const tidecast_bytes* parts, size_t count,
                                              const char* from, size_t from_size);
+const tidecast_reading* tidecast_client_find_records(tidecast_client* client, const tidecast_number* after,
+                                                     const char* pattern, const tidecast_bytes* parts,
+                                                     size_t count, const char* from, size_t from_size);
 int tidecast_client_sequence(const tidecast_client* client, tidecast_number* sequence);
+
+/* `fields` is like "limit INT state TEXT 8". Unless `at` is NULL, it gets a number at which that holds. */
+int tidecast_client_declare(tidecast_client* client, const char* pattern, const char* fields,
+                            tidecast_number* at);
+int tidecast_client_adopt(tidecast_client* client, const char* pattern, const char* fields,
+                          tidecast_number* at);
+int tidecast_client_drop_layout(tidecast_client* client, const char* pattern, tidecast_number* at);
+/* A line for each. */
+const char* tidecast_client_layouts(tidecast_client* client);
 
 typedef struct tidecast_feed tidecast_feed;
 typedef struct tidecast_mirror tidecast_mirror;
@@ -203,9 +255,10 @@ typedef struct {
   size_t size;
   const tidecast_bytes* prefixes;
   size_t count;
-  const char* cursor;   /* Not for a mirror. */
-  const char* file;     /* Not for tidecast_client_changes(), */
-  int64_t staleness_ms; /* and nor is this. */
+  const char* cursor;    /* Not for a mirror. */
+  const char* file;      /* Not for tidecast_client_changes(), */
+  int64_t staleness_ms;  /* and nor is this. */
+  uint64_t with_records; /* Unless it is 0, a feed's events and contents have records. */
 } tidecast_feed_options;
 
 /* `options` may be NULL. The results may outlive the client. */
@@ -234,6 +287,8 @@ typedef struct {
   size_t count;
   const tidecast_change* changes; /* From tidecast_client_changes(). Otherwise NULL. */
   const tidecast_update* updates; /* From tidecast_client_follow(). Otherwise NULL. */
+  const tidecast_record* records; /* One for each change, or two for each update: before and after. */
+  size_t record_count;
 } tidecast_event;
 
 void tidecast_feed_close(tidecast_feed* feed);
@@ -245,11 +300,9 @@ const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, const tideca
 tidecast_mirror* tidecast_feed_mirror(tidecast_feed* feed);
 
 /* For bindings, in place of tidecast_feed_next(): copies the write that follows the number `taken` to one
- * buffer, and returns its size. If that is more than `room`, nothing is copied. So a call whose result was
- * lost, or did not fit, can be made again. The copy holds the cursor's number, and the write's sequence (0 at
- * the timeout), unix_us and count, as int64_t. Each change is then four int32_t, and its key and values. The
- * four are a change's kind, offset, key size and size, or else 0 and an update's three sizes (-1 for none).
- */
+ * buffer, as tidecast_reading_copy() does. So a call whose result did not fit can be made again. The copy
+ * holds the cursor's number, and the write's sequence (0 at the timeout), unix_us, count and record_count.
+ * Each change is then its kind, offset, key and bytes, or each update its key and values, and its records. */
 int64_t tidecast_feed_copy(tidecast_feed* feed, uint64_t taken, int64_t timeout_us, char* to, size_t room);
 
 /* For a task that moves between threads. Close it as a mirror. The mirror ends with the last of them. */
@@ -258,6 +311,10 @@ tidecast_mirror* tidecast_mirror_session(tidecast_mirror* mirror);
 void tidecast_mirror_close(tidecast_mirror* mirror);
 const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_mirror_read_fields(tidecast_mirror* mirror, const tidecast_number* after,
+                                                    const tidecast_field* fields, size_t count);
+const tidecast_reading* tidecast_mirror_read_records(tidecast_mirror* mirror, const tidecast_number* after,
+                                                     const tidecast_bytes* keys, size_t count);
 const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor);
 int tidecast_mirror_save(tidecast_mirror* mirror);

@@ -5,10 +5,16 @@ from pathlib import Path
 import pytest
 
 from harness import PYTHON_LIBRARY, eventually, open_bug, run
-from resp_client import ReplyError
-from tidecast import Client, Fenced, NotApplied, Status, Write, encode_int64, int64_at
+from resp_client import ReplyError, int64
+from tidecast import Client, Fenced, NotApplied, Status, Write
 
 CLIENTS = Path(__file__).parents[2] / "clients"
+
+
+@pytest.fixture
+def lab(lab):
+    lab.client().declare("exposure INT", "position:?:* INT")
+    return lab
 
 
 def connect(lab, name="desk"):
@@ -16,8 +22,8 @@ def connect(lab, name="desk"):
 
 
 def reserve(amount):
-    write = Write().put_default("exposure", encode_int64(0))
-    return write.add("exposure", 0, amount).at_most("exposure", 0, 1000)
+    write = Write().put_default_int("exposure", 0)
+    return write.add("exposure", "value", amount).at_most("exposure", "value", 1000)
 
 
 def test_of_two_clients_with_one_name_only_the_newer_writes(lab):
@@ -26,7 +32,7 @@ def test_of_two_clients_with_one_name_only_the_newer_writes(lab):
     newer.write(reserve(600))
     with pytest.raises(Fenced):
         older.write(reserve(600))
-    assert int64_at(newer.read("exposure").values[0]) == 600
+    assert newer.read_fields("exposure").fields == [600]
 
     eventually(lambda: lab.client().call("HANDOVER") is not None)
     newer.write(reserve(1))
@@ -34,7 +40,7 @@ def test_of_two_clients_with_one_name_only_the_newer_writes(lab):
     for call in (lambda: older.write(reserve(1)), older.forget, older.last_outcome):
         with pytest.raises(Fenced):
             call()
-    assert int64_at(newer.read("exposure").values[0]) == 601
+    assert newer.read_fields("exposure").fields == [601]
 
 
 def test_a_fenced_client_learns_what_became_of_the_writes_whose_answers_it_lost(lab):
@@ -48,7 +54,7 @@ def test_a_fenced_client_learns_what_became_of_the_writes_whose_answers_it_lost(
     assert last[:2] == (Status.APPLIED, 1)
     newer.write(reserve(10))
     assert older.next() == last and older.next().status is Status.FENCED
-    assert int64_at(newer.read("exposure").values[0]) == 11
+    assert newer.read_fields("exposure").fields == [11]
 
 
 def test_a_client_that_has_not_heard_of_its_successor_cannot_forget_for_it(lab):
@@ -168,7 +174,7 @@ def test_the_position_keeper_books_the_whole_lines_before_an_unfinished_one(lab,
                  CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills",
                  check=False)
     assert result.returncode == 1 and "'7 E'" in result.stderr
-    assert lab.read(lab.primary(), "position:7:ES")[1] == encode_int64(50)
+    assert lab.read(lab.primary(), "position:7:ES")[1] == int64(50)
 
 
 def test_the_position_keeper_reads_utf8_with_a_byte_order_mark_in_any_locale(lab, tmp_path):
@@ -176,7 +182,7 @@ def test_the_position_keeper_reads_utf8_with_a_byte_order_mark_in_any_locale(lab
     run("env", "LC_ALL=C", "PYTHONUTF8=0", f"PYTHONPATH={PYTHON_LIBRARY}", sys.executable,
         CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills")
     positions = lab.read(lab.primary(), "position:7:ES", "position:\u00e5:ES".encode())[1:]
-    assert positions == [encode_int64(1), encode_int64(2)]
+    assert positions == [int64(1), int64(2)]
 
 
 def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab, tmp_path):
@@ -184,10 +190,10 @@ def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab
         (tmp_path / "fills").write_text("7 ES 1\n" * lines)
         run("env", f"PYTHONPATH={PYTHON_LIBRARY}", sys.executable,
             CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills")
-        return int64_at(lab.read(lab.primary(), "position:7:ES")[1])
+        return lab.read(lab.primary(), "position:7:ES")[1]
 
     # The first line was booked by a keeper that counted by its request numbers.
     lab.client().call(*lab.client().once("keeper", 1), "PUTINT", "position:7:ES", 1)
-    assert keep(3) == 3
+    assert keep(3) == int64(3)
     lab.client().call("WRITE", "FORGET", "keeper")
-    assert keep(3) == 3 and keep(5) == 5
+    assert keep(3) == int64(3) and keep(5) == int64(5)

@@ -25,6 +25,7 @@ def test_a_replaced_client_is_fenced_after_a_switch(sites):  # noqa: F811
 
 def test_a_lost_claim_fences_nobody_through_a_restart_of_all_voters(lab):
     lost = []
+    lab.client().declare("n INT")
 
     def lose_first_claim(link, data):
         words = untagged(data).split(b"\r\n")[2::2]

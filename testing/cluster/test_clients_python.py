@@ -8,8 +8,8 @@ import pytest
 import redis
 
 from harness import eventually
-from tidecast import (Client, Error, NotApplied, Refused, Status, Unavailable,
-                      Write, encode_int64, int64_at)
+from resp_client import int64
+from tidecast import Client, Error, NotApplied, Refused, Status, Unavailable, Write
 
 
 def connect(lab, *nodes, **options):
@@ -18,11 +18,12 @@ def connect(lab, *nodes, **options):
 
 def test_every_clause_and_a_guard_that_uses_its_number_up(lab):
     client = connect(lab, 5)
-    number = client.write(Write().absent("a").put("a", bytes(10)).put_default("a", "no").put("b", "gone")
-                          .patch("a", 8, b"\r\n").add("a", 0, -4).at_least("a", 0, -4).at_most("a", 0, -4)
-                          .equals("a", 8, "\r\n"))
+    client.declare("a", "n INT end BYTES 2")
+    number = client.write(Write().absent("a").put_fields("a", {"n": 0, "end": bytes(2)}).put("b", "gone")
+                          .put_default("b", "no").equals("b", 0, "go").patch("a", 8, b"\r\n").add("a", 0, -4)
+                          .at_least("a", 0, -4).at_most("a", 0, -4).equals("a", 8, "\r\n"))
     number = client.write(Write().unchanged("a", number).remove("b"))
-    assert client.read("a", b"b") == (number, [encode_int64(-4) + b"\r\n", None])
+    assert client.read("a", b"b") == (number, [int64(-4) + b"\r\n", None])
     assert client.read() == client.read_ranges(after=1) == connect(lab, lab.primary()).read() == (number, [])
     with pytest.raises(NotApplied) as failure:
         client.write(Write().add("a", 0, 5).at_most("a", 0, 0))
@@ -85,7 +86,8 @@ def test_reads_carry_the_last_write_and_move_off_a_replica_that_refuses(lab):
 
 def test_a_write_stays_pending_while_there_is_no_primary(lab):
     client = connect(lab, 5, timeout=0.5)
-    client.write(Write().put("k", encode_int64(0)))
+    client.declare("k", "INT")
+    client.write(Write().put_int("k", 0))
     lab.run("kill", "2-4")
     with pytest.raises(Unavailable):
         client.write(Write().add("k", 0, 1))
@@ -94,13 +96,13 @@ def test_a_write_stays_pending_while_there_is_no_primary(lab):
     lab.run("start", "2-4")
     eventually(lambda: lab.client().call("PUT", "other", "v"))
     assert client.next()[:2] == (Status.APPLIED, 2)
-    assert int64_at(lab.read(5, "k", after=client.sequence)[1]) == 1
+    assert lab.read(5, "k", after=client.sequence)[1] == int64(1)
 
 
 def test_arguments_are_sent_exactly_or_refused(lab):
     client = connect(lab, 5)
     client.write(Write().put("k", memoryview(array("q", [7]))).put(value="é", key=bytearray(b"named")))
-    assert client.read("k", memoryview(b"named")).values == [encode_int64(7), "é".encode()]
+    assert client.read("k", memoryview(b"named")).values == [int64(7), "é".encode()]
     for bad in (lambda: Write().add("k", 0, 1.5), lambda: Write().put("k", 7), lambda: Write().put("k"),
                 lambda: Write().put("k", key="k"), lambda: Write().put("k", "v", "w"), lambda: Write(1),
                 lambda: client.submit(None), lambda: client.read_ranges(7), lambda: client.read(after=1.0)):
@@ -143,12 +145,13 @@ def test_a_node_that_is_stopping_is_passed_over(lab):
 
 def test_another_node_tells_of_a_silent_primarys_successor(lab):
     client = connect(lab, 0, silence=100, timeout=100)
-    client.write(Write().put("k", encode_int64(0)))
+    client.declare("k", "INT")
+    client.write(Write().put_int("k", 0))
     lab.run("pause", 0)
     start = time.monotonic()
     number = client.write(Write().add("k", 0, 1))
     assert time.monotonic() - start < 50
-    assert int64_at(lab.read(5, "k", after=number)[1]) == 1
+    assert lab.read(5, "k", after=number)[1] == int64(1)
 
 
 def test_a_frozen_primary_is_left_though_its_socket_is_full(lab):

@@ -15,7 +15,7 @@ import pytest
 from harness import PYTHON_LIBRARY, run
 from relay import Relay
 from test_bindings import WITH_LIBRARY
-from tidecast import Client, NotApplied, Reader, Status, Write, encode_int64, int64_at
+from tidecast import Client, NotApplied, Reader, Status, Write
 
 pytestmark = pytest.mark.main_thread
 
@@ -71,7 +71,9 @@ def at_every_chance(trial):
 
 @pytest.fixture
 def lab(start_lab):
-    return start_lab(4)
+    lab = start_lab(4)
+    lab.client().declare("n INT", "none INT")
+    return lab
 
 
 def connect(lab):
@@ -79,10 +81,10 @@ def connect(lab):
 
 
 def count(client):
-    return int64_at(client.read("n").values[0] or bytes(8))
+    return client.read_fields("n").fields[0] or 0
 
 
-ADD = Write().put_default("n", encode_int64(0)).add("n", 0, 1)
+ADD = Write().put_default_int("n", 0).add("n", 0, 1)
 FAILS, TOO_LONG = Write().at_most("none", 0, 0), Write().put("k" * 2000, "")
 
 
@@ -281,6 +283,8 @@ WAITS = {
     "wait_remote": lambda client: client.wait_remote(1, 300),
     "read": lambda client: client.read("k"),
     "keys": lambda client: list(client.keys()),
+    "read_fields": lambda client: client.read_fields("n"),
+    "declare": lambda client: client.declare("n", "INT"),
     "changes": Client.changes,
     "follow": Client.follow,
     "mirror": Client.mirror,

@@ -8,7 +8,7 @@ import pytest
 from harness import NEEDS_ROOT, eventually
 from test_bindings import WITH_LIBRARY, build_java
 from test_sites import PROMOTE, await_closed, site, start_sites  # noqa: F401
-from tidecast import Client, Discarded, Error, Refused, Write, int64_at
+from tidecast import Client, Discarded, Error, Refused, Write
 
 pytestmark = NEEDS_ROOT
 
@@ -19,6 +19,7 @@ ADD = Write().put_default_int("n", 0).add("n", 0, 1)
 def sites(start_sites):  # noqa: F811
     """Also gives one replica's address at each site, the warm one first."""
     live, warm, link = start_sites()
+    live.client().declare("n INT", "java INT")
     return live, warm, link, [warm.address(5), live.address(5)]
 
 
@@ -29,7 +30,7 @@ def connect(servers, name):
 def count(client, key="n"):
     def attempt():
         try:
-            return [int64_at(client.read(key).values[0], 0)]
+            return client.read_fields(key).fields
         except Refused:
             return None
 

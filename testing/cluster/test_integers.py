@@ -6,11 +6,11 @@ from functools import partial
 
 import pytest
 
-from harness import TIDECAST, run
-from resp_client import ReplyError, int64
+from harness import run
+from resp_client import int64
 from test_bindings import WITH_LIBRARY, build_java
 from test_commands import refusal, run_tool
-from tidecast import Client, Reader, Write, int64_at
+from tidecast import Client, Reader, Write
 
 
 def test_integers_are_typed_and_shown_as_numbers(lab):
@@ -45,41 +45,11 @@ def test_text_is_refused_with_its_reason_and_left_alone(lab):
 
 def test_python_has_the_integer_verbs(lab):
     with Client([lab.address(5)], name="desk", patience=10, timeout=60) as client:
+        for key, fields in {"a": "INT", "b": "INT", "c": "first INT second INT"}.items():
+            client.declare(key, fields)
         client.write(Write().put_int("a", -7).put_default_int("a", 1).put_default_int("b", 2)
-                     .put("c", bytes(16)).patch_int("c", 8, 3))
+                     .put_fields("c", {"first": 0, "second": 0}).patch_int("c", 8, 3))
         assert client.read("a", "b", "c").values == [int64(-7), int64(2), int64(0, 3)]
-
-
-def test_every_library_agrees_with_the_server_on_what_is_text(lab, tmp_path):
-    edges = b"\x00\t\x0b ~\x7f\x80\xa0\xbf\xc1\xc2\xe0\xf0\xf4\xf5\xff"
-    values = [bytes(some).rjust(8, b"0") for some in itertools.product(edges, repeat=3)]
-    values += [bytes([0, edge]) + "000".encode("utf-16-be") for edge in edges]
-    values += [text.encode(encoding) for sign in "$€’\u202f\ufeffx" for text in (sign + "100", "100" + sign)
-               for encoding in ("utf-16-le", "utf-16-be")]
-    values += [int64(side * 2**53 + step) for side in (-1, 0, 1) for step in (-1, 0, 1)]
-    values += [value[::-1] for value in values]
-    client = lab.client()
-    for value in values:
-        client.send("PUTINT", "n", int.from_bytes(value, "little", signed=True))
-    texts = {value for value in values if isinstance(client.receive(), ReplyError)}
-    assert 0 < len(texts) < len(values)
-    expected = ["text" if value in texts else str(int.from_bytes(value, "little", signed=True))
-                for value in values]
-    in_java = run(*build_java(tmp_path, "Values"), input=" ".join(map(bytes.hex, values)), env=WITH_LIBRARY)
-    assert list(map(in_python, values)) == list(map(in_c, values)) == in_java.stdout.split() == expected
-
-
-def in_python(value):
-    try:
-        return str(int64_at(value))
-    except ValueError as error:
-        return "is text" in str(error) and "text"
-
-
-def in_c(value):
-    library, number = ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.1"))), ctypes.c_int64()
-    status = library.tidecast_int64_at(value, ctypes.c_size_t(8), ctypes.c_size_t(0), ctypes.byref(number))
-    return "text" if status < 0 else str(number.value)
 
 
 def test_python_takes_no_number_for_bytes(lab):

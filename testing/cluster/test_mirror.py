@@ -215,6 +215,7 @@ def test_the_ledger_example_books_each_change_once_however_often_it_is_killed(la
         return any(int(cursor[17:]) >= number for [cursor] in query("SELECT cursor FROM progress") or [])
 
     writer, draw = lab.client(), random.Random(1)
+    writer.declare("pos:? INT")
     expected = [(writer.call("PUTINT", "pos:1", 500), b"pos:1", 500)]
     lab.converge(expected[0][0])
     command = [sys.executable, "-B", ROOT / "clients/examples/ledger.py", lab.address(5), "pos:", folder]

@@ -54,6 +54,7 @@ def test_its_python_and_java_libraries_reach_a_cluster(root, start_lab, tmp_path
       public static void main(String[] servers) {
         try (var client = new tidecast.Client(java.util.List.of(servers), "java");
              var write = new tidecast.Write()) {
+          client.declare("limit", "INT");
           client.write(write.putDefaultInt("limit", 250));
         }
       }
@@ -62,7 +63,7 @@ def test_its_python_and_java_libraries_reach_a_cluster(root, start_lab, tmp_path
     (jars / "jna.jar").symlink_to("/usr/share/java/jna.jar")
     run(*installed, "java", "-cp", jars / "tidecast.jar", tmp_path / "Put.java", lab.address(0))
     lab.converge(lab.client().call("PUT", "mark", 1))
-    read = "import sys, tidecast as t; print(t.int64_at(t.Reader(sys.argv[1]).read('limit').values[0]))"
+    read = "import sys, tidecast as t; print(*t.Reader(sys.argv[1]).read_fields('limit').fields)"
     table = lab.node(5)["table"]
     eventually(lambda: run(*installed, sys.executable, "-c", read, table, may_fail=True) == "250\n")
 

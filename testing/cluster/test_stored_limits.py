@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from resp_client import ReplyError
-from tidecast import Client, NotApplied, Write, encode_int64
+from tidecast import Client, NotApplied, Write
 
 ROOT = Path(__file__).parents[2]
 
@@ -39,10 +39,12 @@ def test_each_is_one_clause_in_a_transaction_and_in_its_receipt(lab):
 
 def test_python_keeps_a_number_between_two_stored_bounds(lab):
     def move(amount):
-        return Write().add("n", 0, amount).at_least_key("n", 0, "band", 0).at_most_key("n", 0, "band", 8)
+        return Write().add("n", 0, amount).at_least_key("n", 0, "band", "low").at_most_key("n", 0, "band", 8)
 
     with Client([lab.address(5)], name="desk", timeout=60) as client:
-        client.write(Write().put("n", encode_int64(0)).put("band", encode_int64(-3) + encode_int64(4)))
+        client.declare("n", "INT")
+        client.declare("band", "low INT high INT")
+        client.write(Write().put_int("n", 0).put_fields("band", {"low": -3, "high": 4}))
         for amount, clause in [(-4, 1), (5, 2)]:
             with pytest.raises(NotApplied) as refusal:
                 client.write(move(amount))

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/interruptible.hpp"
 #include "table/import_marker.hpp"
 
 namespace tidecast::client {
@@ -41,6 +42,7 @@ void ChangeNames::fetch() {
   for (const Instant deadline = Clock::now() + origin_.timeout; !fields_.refresh(write_, read);) {
     if (Clock::now() >= deadline)
       throw Unavailable(fmt::format("no node gives the layouts: {}", last.reason));
+    Interruptible::check();
     std::this_thread::sleep_for(kBetweenTries);
   }
   is_current_ = true;

@@ -109,9 +109,7 @@ public final class Client extends Session {
 
   /** The same with its book. Pass it to a Reader's readAfter. */
   public SequenceNumber number() {
-    long[] number = new long[2];
-    call(session -> Library.number(Library.tidecast_client_sequence(session, number)));
-    return new SequenceNumber(number[0], number[1]);
+    return numberFrom(Library::tidecast_client_sequence);
   }
 
   @Override
@@ -125,13 +123,52 @@ public final class Client extends Session {
   }
 
   @Override
-  public GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, SequenceNumber after) {
-    return session().find(pattern, parts, cursor, after);
+  public Reading readFieldsAfter(SequenceNumber sequence, Field... fields) {
+    return session().readFieldsAfter(sequence, fields);
+  }
+
+  @Override
+  public Reading readRecordsAfter(SequenceNumber sequence, String... keys) {
+    return session().readRecordsAfter(sequence, keys);
+  }
+
+  @Override
+  GroupPage page(String pattern, List<byte[]> parts, byte[] cursor, SequenceNumber after, boolean withRecords) {
+    return session().page(pattern, parts, cursor, after, withRecords);
+  }
+
+  /**
+   * Gives keys named fields, as in declare("account:?", "limit INT state TEXT 8"), or adds some. It is safe to repeat,
+   * and returns a number at which it holds. Throws if such keys exist already.
+   */
+  public SequenceNumber declare(String pattern, String fields) {
+    return numberFrom((session, at) ->
+        Library.tidecast_client_declare(session, Library.terminated(pattern), Library.terminated(fields), at));
+  }
+
+  /** The same over keys that exist, if all their values fit. */
+  public SequenceNumber adopt(String pattern, String fields) {
+    return numberFrom((session, at) ->
+        Library.tidecast_client_adopt(session, Library.terminated(pattern), Library.terminated(fields), at));
+  }
+
+  /** Only while no key matches. */
+  public SequenceNumber dropLayout(String pattern) {
+    return numberFrom((session, at) -> Library.tidecast_client_drop_layout(session, Library.terminated(pattern), at));
+  }
+
+  /** The active layouts, each as its pattern and fields. */
+  public List<String> layouts() {
+    return call(session -> Library.text(Library.tidecast_client_layouts(session))).lines().toList();
   }
 
   /** The acknowledged writes to those prefixes, or with none to every key. A null cursor means from now. */
   public Feed<Change> changes(List<String> prefixes, String cursor) {
-    Mirror.Options options = new Mirror.Options(prefixes).withCursor(cursor);
+    return changes(new Mirror.Options(prefixes).withCursor(cursor));
+  }
+
+  /** The same, with the options' prefixes, cursor and records. */
+  public Feed<Change> changes(Mirror.Options options) {
     return new Feed<>(open(options, Library::tidecast_client_changes), Change::from);
   }
 
@@ -178,9 +215,16 @@ public final class Client extends Session {
             (long) options.prefixes().size(),
             Library.terminated(options.cursor()),
             Library.terminated(options.file()),
-            bound(options.staleness()))) {
+            bound(options.staleness()),
+            options.records() ? 1L : 0L)) {
       return call(session -> Library.address(open.applyAsLong(session, struct)));
     }
+  }
+
+  private SequenceNumber numberFrom(ToLongBiFunction<Long, long[]> fill) {
+    long[] number = new long[2];
+    call(session -> Library.number(fill.applyAsLong(session, number)));
+    return new SequenceNumber(number[0], number[1]);
   }
 
   private <T> T call(LongFunction<T> call) {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Gives each acknowledged write once, whole and in order. Another thread may interrupt or close it while it waits.
@@ -18,13 +18,13 @@ import java.util.function.Function;
 public class Feed<T> extends Handle {
   private static final long LONGEST_CALL_MICROS = 50_000;
 
-  private final Function<ByteBuffer, T> parse;
+  private final BiFunction<ByteBuffer, Boolean, T> parse;
   private final long book;
   private volatile long sequence;
   private volatile boolean isClosing;
   private Room room = Room.none().atLeast(4096);
 
-  Feed(long result, Function<ByteBuffer, T> parse) {
+  Feed(long result, BiFunction<ByteBuffer, Boolean, T> parse) {
     super(result);
     this.parse = parse;
     SequenceNumber cursor = SequenceNumber.parse(Library.text(Library.tidecast_feed_cursor(result)));
@@ -84,9 +84,10 @@ public class Feed<T> extends Handle {
     long number = copy.getLong();
     long unixMicros = copy.getLong();
     int count = (int) copy.getLong();
+    boolean hasRecords = copy.getLong() != 0;
     List<T> changes = new ArrayList<>(count);
     while (changes.size() < count) {
-      changes.add(parse.apply(copy));
+      changes.add(parse.apply(copy, hasRecords));
     }
     Event<T> event = number == 0 ? null : new Event<>(number, unixMicros, changes, book);
     sequence = cursor;

@@ -20,13 +20,16 @@ final class Library {
   static native int tidecast_error_is_discarded();
   static native Pointer tidecast_error_broken();
   static native long tidecast_reading_copy(long reading, long to, long room);
-  static native int tidecast_int64_at(byte[] value, long size, long offset, long[] number);
 
   static native long tidecast_reader_open(byte[] table);
   static native void tidecast_reader_close(long reader);
   static native void tidecast_reader_set_patience(long reader, long microseconds);
   static native long tidecast_reader_read(long reader, long after, long ranges, long count);
+  static native long tidecast_reader_read_fields(long reader, long after, long fields, long count);
+  static native long tidecast_reader_read_records(long reader, long after, long keys, long count);
   static native long tidecast_reader_find(
+      long reader, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
+  static native long tidecast_reader_find_records(
       long reader, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
   static native long tidecast_reader_list(long reader, byte[] prefix, long size, long[] cursor);
   static native int tidecast_reader_wait(
@@ -37,6 +40,8 @@ final class Library {
   static native void tidecast_write_clear(long write);
   static native int tidecast_write_clause(
       long write, int verb, byte[] key, long keySize, int offset, long number, byte[] bytes, long size);
+  static native int tidecast_write_fields(long write, int verb, byte[] key, long keySize, long values, long count);
+  static native int tidecast_write_bound(long write, int verb, long field, long bound);
   static native int tidecast_write_unchanged(long write, byte[] key, long keySize, long[] sequence);
 
   static native long tidecast_client_open(Pointer options);
@@ -53,10 +58,18 @@ final class Library {
   static native int tidecast_client_forget(long client);
   static native int tidecast_client_wait_remote(long client, long[] sequence, long milliseconds);
   static native long tidecast_client_read(long client, long after, long ranges, long count);
+  static native long tidecast_client_read_fields(long client, long after, long fields, long count);
+  static native long tidecast_client_read_records(long client, long after, long keys, long count);
   static native long tidecast_client_find(
+      long client, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
+  static native long tidecast_client_find_records(
       long client, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
   static native long tidecast_client_list(long client, byte[] prefix, long size, long[] cursor);
   static native int tidecast_client_sequence(long client, long[] sequence);
+  static native int tidecast_client_declare(long client, byte[] pattern, byte[] fields, long[] at);
+  static native int tidecast_client_adopt(long client, byte[] pattern, byte[] fields, long[] at);
+  static native int tidecast_client_drop_layout(long client, byte[] pattern, long[] at);
+  static native long tidecast_client_layouts(long client);
 
   static native long tidecast_client_changes(long client, Pointer options);
   static native long tidecast_client_follow(long client, Pointer options);
@@ -69,6 +82,8 @@ final class Library {
   static native long tidecast_mirror_session(long mirror);
   static native void tidecast_mirror_close(long mirror);
   static native long tidecast_mirror_read(long mirror, long after, long ranges, long count);
+  static native long tidecast_mirror_read_fields(long mirror, long after, long fields, long count);
+  static native long tidecast_mirror_read_records(long mirror, long after, long keys, long count);
   static native long tidecast_mirror_list(long mirror, byte[] prefix, long size, long[] cursor);
   static native int tidecast_mirror_save(long mirror);
   static native long tidecast_mirror_trouble(long mirror);

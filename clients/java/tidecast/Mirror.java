@@ -10,8 +10,15 @@ import java.util.List;
  * <p>Beyond its staleness bound a read is refused as STALE, and for a key outside its prefixes as INVALID.
  */
 public final class Mirror extends Source {
-  /** No prefix means every key. Null means the default: no file, no cursor, and a bound of 100 ms. */
-  public record Options(List<String> prefixes, Path file, String cursor, Duration staleness) {
+  /**
+   * No prefix means every key. Null means the default: no file, no cursor, and a bound of 100 ms. With {@code records},
+   * a feed's changes and updates have their fields.
+   */
+  public record Options(List<String> prefixes, Path file, String cursor, Duration staleness, boolean records) {
+    public Options(List<String> prefixes, Path file, String cursor, Duration staleness) {
+      this(prefixes, file, cursor, staleness, false);
+    }
+
     public Options(List<String> prefixes) {
       this(prefixes, null);
     }
@@ -21,11 +28,15 @@ public final class Mirror extends Source {
     }
 
     public Options withCursor(String cursor) {
-      return new Options(prefixes, file, cursor, staleness);
+      return new Options(prefixes, file, cursor, staleness, records);
+    }
+
+    public Options withRecords() {
+      return new Options(prefixes, file, cursor, staleness, true);
     }
 
     public Options withStaleness(Duration staleness) {
-      return new Options(prefixes, file, cursor, staleness);
+      return new Options(prefixes, file, cursor, staleness, records);
     }
   }
 
@@ -54,6 +65,16 @@ public final class Mirror extends Source {
   @Override
   long read(long after, long ranges, int count) {
     return Library.tidecast_mirror_read(address(), after, ranges, count);
+  }
+
+  @Override
+  long readFields(long after, long fields, int count) {
+    return Library.tidecast_mirror_read_fields(address(), after, fields, count);
+  }
+
+  @Override
+  long readRecords(long after, long keys, int count) {
+    return Library.tidecast_mirror_read_records(address(), after, keys, count);
   }
 
   @Override

@@ -58,13 +58,25 @@ public final class Reader extends NodeSource {
   }
 
   @Override
+  long readFields(long after, long fields, int count) {
+    return Library.tidecast_reader_read_fields(address(), after, fields, count);
+  }
+
+  @Override
+  long readRecords(long after, long keys, int count) {
+    return Library.tidecast_reader_read_records(address(), after, keys, count);
+  }
+
+  @Override
   long list(byte[] prefix, int size, long[] cursor) {
     return Library.tidecast_reader_list(address(), prefix, size, cursor);
   }
 
   @Override
-  long find(long after, byte[] pattern, long parts, int count, byte[] from) {
-    return Library.tidecast_reader_find(address(), after, pattern, parts, count, from, from.length);
+  long find(long after, byte[] pattern, long parts, int count, byte[] from, boolean withRecords) {
+    return withRecords
+        ? Library.tidecast_reader_find_records(address(), after, pattern, parts, count, from, from.length)
+        : Library.tidecast_reader_find(address(), after, pattern, parts, count, from, from.length);
   }
 
   @Override

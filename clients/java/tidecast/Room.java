@@ -20,8 +20,9 @@ record Room(ByteBuffer buffer, long address) {
     return new Room(larger, Pointer.nativeValue(Native.getDirectBufferPointer(larger)));
   }
 
-  /** The next bytes of a copy, or null for a size of -1. */
-  static byte[] take(ByteBuffer copy, int size) {
+  /** The next bytes of a copy, after their size, or null if that is -1. */
+  static byte[] take(ByteBuffer copy) {
+    int size = (int) copy.getLong();
     if (size < 0) {
       return null;
     }

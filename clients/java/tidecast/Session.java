@@ -12,13 +12,25 @@ class Session extends NodeSource {
   }
 
   @Override
+  long readFields(long after, long fields, int count) {
+    return Library.tidecast_client_read_fields(address(), after, fields, count);
+  }
+
+  @Override
+  long readRecords(long after, long keys, int count) {
+    return Library.tidecast_client_read_records(address(), after, keys, count);
+  }
+
+  @Override
   long list(byte[] prefix, int size, long[] cursor) {
     return Library.tidecast_client_list(address(), prefix, size, cursor);
   }
 
   @Override
-  long find(long after, byte[] pattern, long parts, int count, byte[] from) {
-    return Library.tidecast_client_find(address(), after, pattern, parts, count, from, from.length);
+  long find(long after, byte[] pattern, long parts, int count, byte[] from, boolean withRecords) {
+    return withRecords
+        ? Library.tidecast_client_find_records(address(), after, pattern, parts, count, from, from.length)
+        : Library.tidecast_client_find(address(), after, pattern, parts, count, from, from.length);
   }
 
   @Override

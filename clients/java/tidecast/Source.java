@@ -2,14 +2,10 @@ package tidecast;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /** The reads that a Reader, a Client and a Mirror have in common. */
 public abstract class Source extends Handle {
-  static final int NUMBER_BYTES = 16;
-  private static final int RANGE_BYTES = 24;
-
-  // Holds a tidecast_number, an array of tidecast_range and their keys, and then the copy of their reading.
+  final Structs structs = new Structs();
   private Room room = Room.none();
 
   Source(long result) {
@@ -17,6 +13,10 @@ public abstract class Source extends Handle {
   }
 
   abstract long read(long after, long ranges, int count);
+
+  abstract long readFields(long after, long fields, int count);
+
+  abstract long readRecords(long after, long keys, int count);
 
   abstract long list(byte[] prefix, int size, long[] cursor);
 
@@ -35,19 +35,41 @@ public abstract class Source extends Handle {
 
   /** State no older than {@code sequence}. */
   public synchronized Reading readAfter(SequenceNumber sequence, Range... ranges) {
-    int keyAt = NUMBER_BYTES + ranges.length * RANGE_BYTES;
-    int size = keyAt;
+    int size = 0;
     for (Range range : ranges) {
       size += range.key().length;
     }
-    room = room.atLeast(size);
-    ByteBuffer buffer = room.buffer().clear().putLong(sequence.value()).putLong(sequence.book());
+    long after = structs.begin(Structs.NUMBER + ranges.length * Structs.RANGE, size);
+    structs.put(sequence);
     for (Range range : ranges) {
-      buffer.putLong(room.address() + keyAt).putLong(range.key().length);
-      buffer.putInt(range.offset()).putInt(range.size()).put(keyAt, range.key());
-      keyAt += range.key().length;
+      structs.put(range);
     }
-    return copy(read(room.address(), room.address() + NUMBER_BYTES, ranges.length));
+    return copy(read(after, after + Structs.NUMBER, ranges.length));
+  }
+
+  public Reading readFields(Field... fields) {
+    return readFieldsAfter(new SequenceNumber(0, 0), fields);
+  }
+
+  /** See Reading.field(). A name that is not declared is refused as INVALID, for no_layout or no_field. */
+  public synchronized Reading readFieldsAfter(SequenceNumber sequence, Field... fields) {
+    byte[][] words = Field.words(fields);
+    long after = structs.begin(Structs.NUMBER + fields.length * Structs.FIELD, Structs.size(words));
+    structs.put(sequence);
+    for (int at = 0; at < words.length; at += 2) {
+      structs.bytes(words[at]).pointer(words[at + 1]);
+    }
+    return copy(readFields(after, after + Structs.NUMBER, fields.length));
+  }
+
+  public Reading readRecords(String... keys) {
+    return readRecordsAfter(new SequenceNumber(0, 0), keys);
+  }
+
+  /** Whole values, each with its record. */
+  public synchronized Reading readRecordsAfter(SequenceNumber sequence, String... keys) {
+    long after = put(sequence, Arrays.stream(keys).map(Library::utf8).toArray(byte[][]::new));
+    return copy(readRecords(after, after + Structs.NUMBER, keys.length));
   }
 
   /** A page of the keys that start with {@code prefix}. Start with a null cursor, and go on until it is null. */
@@ -56,9 +78,14 @@ public abstract class Source extends Handle {
     return copy(list(bytes, bytes.length, cursor == null ? null : new long[] {cursor.place(), cursor.seal()}));
   }
 
-  final synchronized Room room(long size) {
-    room = room.atLeast(size);
-    return room;
+  /** Returns the address of that number, which an array of tidecast_bytes follows. */
+  final long put(SequenceNumber number, byte[][] items) {
+    long address = structs.begin(Structs.NUMBER + items.length * Structs.BYTES, Structs.size(items));
+    structs.put(number);
+    for (byte[] item : items) {
+      structs.bytes(item);
+    }
+    return address;
   }
 
   final synchronized Reading copy(long result) {

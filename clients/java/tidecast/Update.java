@@ -2,14 +2,14 @@ package tidecast;
 
 import java.nio.ByteBuffer;
 
-/** All that a write did to one key. A value is null if the key does not exist. */
-public record Update(byte[] key, byte[] before, byte[] after) {
+/**
+ * All that a write did to one key. A value is null if the key does not exist. In a feed of records each value has its
+ * fields, which are otherwise null.
+ */
+public record Update(byte[] key, byte[] before, byte[] after, Fields fieldsBefore, Fields fieldsAfter) {
   /** Reads what tidecast_feed_copy wrote. */
-  static Update from(ByteBuffer copy) {
-    copy.getInt();
-    int keySize = copy.getInt();
-    int before = copy.getInt();
-    int after = copy.getInt();
-    return new Update(Room.take(copy, keySize), Room.take(copy, before), Room.take(copy, after));
+  static Update from(ByteBuffer copy, boolean hasRecords) {
+    return new Update(Room.take(copy), Room.take(copy), Room.take(copy), hasRecords ? Fields.from(copy) : null,
+        hasRecords ? Fields.from(copy) : null);
   }
 }

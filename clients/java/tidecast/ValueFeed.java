@@ -1,6 +1,7 @@
 package tidecast;
 
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** A feed of whole values, which come from a mirror that moves on with each write that it gives. */
 public final class ValueFeed extends Feed<Update> {
@@ -20,7 +21,21 @@ public final class ValueFeed extends Feed<Update> {
    * Gives each key and its value at cursor(), however old that is: what a new consumer starts from. Throws if the
    * action moves the feed on before the last page.
    */
-  public synchronized void contents(BiConsumer<byte[], byte[]> action) {
+  public void contents(BiConsumer<byte[], byte[]> action) {
+    each((page, at) -> action.accept(page.values()[2 * at], page.values()[2 * at + 1]));
+  }
+
+  /** The same with each key's fields, from a feed of records. */
+  public void records(BiConsumer<byte[], Fields> action) {
+    each((page, at) -> {
+      if (page.records().length == 0) {
+        throw new IllegalStateException("open the feed withRecords()");
+      }
+      action.accept(page.values()[2 * at], page.records()[at]);
+    });
+  }
+
+  private synchronized void each(ObjIntConsumer<Reading> action) {
     long next = 0;
     long sequence = 0;
     do {
@@ -29,8 +44,8 @@ public final class ValueFeed extends Feed<Update> {
         throw new IllegalStateException("the feed has moved on");
       }
       sequence = page.sequence();
-      for (int at = 0; at < page.values().length; at += 2) {
-        action.accept(page.values()[at], page.values()[at + 1]);
+      for (int at = 0; at < page.values().length / 2; at++) {
+        action.accept(page, at);
       }
       next = page.cursor() == null ? 0 : page.cursor().place();
     } while (next != 0);

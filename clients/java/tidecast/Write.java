@@ -1,7 +1,5 @@
 package tidecast;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Objects;
 
 /** Clauses that run in order, all or none. Keys are sent as UTF-8. Close it, or clear it and use it again. */
@@ -11,15 +9,53 @@ public final class Write extends Handle {
     PUT_INT, DEFAULT_INT, PATCH_INT
   }
 
+  // A direct buffer costs too much to have one for each Write.
+  private static final ThreadLocal<Structs> STRUCTS = ThreadLocal.withInitial(Structs::new);
+
   public Write() {
     super(Library.tidecast_write_new());
   }
 
-  /** The eight bytes that add, atMost and atLeast work on. */
-  public static byte[] int64(long number) {
-    return ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(number).array();
+  /** Names every field of the key's layout, but may leave out those that were added last. */
+  public Write putFields(String key, FieldValue... values) {
+    return fields(Verb.PUT, key, values);
   }
 
+  /** Makes the record if the key is missing, and otherwise gives it only the fields that it lacks. */
+  public Write putDefaultFields(String key, FieldValue... values) {
+    return fields(Verb.DEFAULT, key, values);
+  }
+
+  public Write patchFields(String key, FieldValue... values) {
+    return fields(Verb.PATCH, key, values);
+  }
+
+  public Write add(String key, String field, long number) {
+    return fields(Verb.ADD, key, FieldValue.of(field, number));
+  }
+
+  public Write atMost(String key, String field, long number) {
+    return fields(Verb.AT_MOST, key, FieldValue.of(field, number));
+  }
+
+  public Write atLeast(String key, String field, long number) {
+    return fields(Verb.AT_LEAST, key, FieldValue.of(field, number));
+  }
+
+  /** As atMost, against what a field of boundKey holds when the write is decided. */
+  public Write atMostKey(String key, String field, String boundKey, String boundField) {
+    return bound(Verb.AT_MOST_KEY, new Field(key, field), new Field(boundKey, boundField));
+  }
+
+  public Write atLeastKey(String key, String field, String boundKey, String boundField) {
+    return bound(Verb.AT_LEAST_KEY, new Field(key, field), new Field(boundKey, boundField));
+  }
+
+  public Write equalTo(String key, FieldValue value) {
+    return fields(Verb.EQUALS, key, value);
+  }
+
+  /** This and the next are for keys with no layout. */
   public Write put(String key, byte[] bytes) {
     return clause(Verb.PUT, key, 0, 0, Objects.requireNonNull(bytes));
   }
@@ -36,7 +72,7 @@ public final class Write extends Handle {
     return clause(Verb.PATCH, key, offset, 0, Objects.requireNonNull(bytes));
   }
 
-  /** This and the next two store the int64 that add and the guards work on. */
+  /** This and the next are for a layout that is one number, whose field is called "value". */
   public Write putInt(String key, long number) {
     return clause(Verb.PUT_INT, key, 0, number, null);
   }
@@ -45,6 +81,7 @@ public final class Write extends Handle {
     return clause(Verb.DEFAULT_INT, key, 0, number, null);
   }
 
+  /** Here and below, an INT field's exact offset stands for its name. */
   public Write patchInt(String key, int offset, long number) {
     return clause(Verb.PATCH_INT, key, offset, number, null);
   }
@@ -61,7 +98,6 @@ public final class Write extends Handle {
     return clause(Verb.AT_LEAST, key, offset, number, null);
   }
 
-  /** As atMost, against the int64 that boundKey holds when the write is decided. */
   public Write atMostKey(String key, int offset, String boundKey, int boundOffset) {
     return clause(Verb.AT_MOST_KEY, key, offset, boundOffset, Library.utf8(boundKey));
   }
@@ -99,6 +135,32 @@ public final class Write extends Handle {
     int size = bytes == null ? 0 : bytes.length;
     Library.number(
         Library.tidecast_write_clause(address(), verb.ordinal(), name, name.length, offset, number, bytes, size));
+    return this;
+  }
+
+  private synchronized Write fields(Verb verb, String key, FieldValue... values) {
+    byte[][] names = new byte[values.length][];
+    int size = 0;
+    for (int at = 0; at < values.length; at++) {
+      names[at] = Library.terminated(Objects.requireNonNull(values[at].name()));
+      size += names[at].length + values[at].data().length;
+    }
+    Structs structs = STRUCTS.get();
+    long first = structs.begin(values.length * Structs.VALUE, size);
+    for (int at = 0; at < values.length; at++) {
+      structs.pointer(names[at]).put(values[at].type().ordinal()).put(values[at].number()).bytes(values[at].data());
+    }
+    byte[] name = Library.utf8(key);
+    Library.number(Library.tidecast_write_fields(address(), verb.ordinal(), name, name.length, first, values.length));
+    return this;
+  }
+
+  private synchronized Write bound(Verb verb, Field field, Field bound) {
+    byte[][] words = Field.words(field, bound);
+    Structs structs = STRUCTS.get();
+    long first = structs.begin(2 * Structs.FIELD, Structs.size(words));
+    structs.bytes(words[0]).pointer(words[1]).bytes(words[2]).pointer(words[3]);
+    Library.number(Library.tidecast_write_bound(address(), verb.ordinal(), first, first + Structs.FIELD));
     return this;
   }
 

@@ -100,13 +100,32 @@ class SharedClient : public Reads<Client> {
     return wait_for([&] { return writer_.wait_remote(sequence, std::chrono::ceil<milliseconds>(timeout)); });
   }
 
-  Ref changes(const std::vector<std::string>& prefixes, const std::string& cursor) {
-    return wrap(wait_for([&] { return writer_.changes({prefixes, cursor}); }));
+  SequenceNumber declare(std::string_view pattern, std::string_view fields) {
+    return wait_for([&] { return writer_.declare(pattern, fields); });
+  }
+
+  SequenceNumber adopt(std::string_view pattern, std::string_view fields) {
+    return wait_for([&] { return writer_.adopt(pattern, fields); });
+  }
+
+  SequenceNumber drop_layout(std::string_view pattern) {
+    return wait_for([&] { return writer_.drop_layout(pattern); });
+  }
+
+  Ref layouts() {
+    const Loan loan(*this);
+    const std::vector<std::string> all = wait_for([&] { return loan.source->layouts(); });
+    return list_of(all.size(), [&](std::size_t at) { return to_text(all[at]); });
+  }
+
+  Ref changes(const std::vector<std::string>& prefixes, const std::string& cursor, bool has_records) {
+    return wrap(wait_for([&] { return writer_.changes({prefixes, cursor}); }), has_records);
   }
 
   Ref follow(const std::vector<std::string>& prefixes, const std::string& file, const std::string& cursor,
-             microseconds staleness) {
-    return wrap(wait_for([&] { return writer_.follow({prefixes, file, cursor, bound(staleness)}); }));
+             microseconds staleness, bool has_records) {
+    return wrap(wait_for([&] { return writer_.follow({prefixes, file, cursor, bound(staleness)}); }),
+                has_records);
   }
 
   Ref mirror(const std::vector<std::string>& prefixes, const std::string& file, microseconds staleness) {
@@ -203,8 +222,12 @@ void add_client(PyObject* module) {
       .def<&SharedClient::last_outcome>("last_outcome()")
       .def<&SharedClient::forget>("forget()")
       .def<&SharedClient::wait_remote>("wait_remote(sequence, timeout)")
-      .def<&SharedClient::changes>("changes(prefixes, cursor)")
-      .def<&SharedClient::follow>("follow(prefixes, file, cursor, staleness)")
+      .def<&SharedClient::declare>("declare(pattern, fields)")
+      .def<&SharedClient::adopt>("adopt(pattern, fields)")
+      .def<&SharedClient::drop_layout>("drop_layout(pattern)")
+      .def<&SharedClient::layouts>("layouts()")
+      .def<&SharedClient::changes>("changes(prefixes, cursor, records)")
+      .def<&SharedClient::follow>("follow(prefixes, file, cursor, staleness, records)")
       .def<&SharedClient::mirror>("mirror(prefixes, file, staleness)")
       .def<&SharedClient::sequence>("sequence()")
       .def<&SharedClient::disconnect>("close()")

@@ -17,11 +17,14 @@ class SharedMirror : public Reads<Mirror> {
   Ref trouble() { return to_text(Loan(*this).source->trouble()); }
 };
 
-// Its waits are short, and signal handlers run between them, so a handler may use it too.
+// It waits in short turns, and signal handlers run between those, so a handler may use it too.
 template <class Feed>
 class SharedFeed {
  public:
-  explicit SharedFeed(Feed feed) : cursor_(feed.sequence()), feed_(share(std::move(feed))) { turns_.claim(); }
+  SharedFeed(Feed feed, bool has_records)
+      : has_records_(has_records), cursor_(feed.sequence()), feed_(share(std::move(feed))) {
+    turns_.claim();
+  }
 
   static Class<SharedFeed> define() {
     Class<SharedFeed> defined;
@@ -37,12 +40,21 @@ class SharedFeed {
       const Turns::Turn turn(turns_);
       const std::shared_ptr<Feed> feed = feed_;
       if (!feed) return Ref::to(Py_None);
-      const auto event = [&] {
+      if (!untaken_) {
         const Unlocked unlocked;
-        return feed->next(most);
-      }();
+        untaken_ = feed->next(most);
+      }
+      records_.clear();
+      if (untaken_ && has_records_) {
+        turn.wait([&] {
+          for (const auto& item : untaken_->changes) add_records(*feed, item);
+        });
+      }
+      std::optional<Ref> event;
+      if (untaken_) event.emplace(to_python(*untaken_, records_));
+      untaken_.reset();
       cursor_ = feed->sequence();
-      return event ? std::optional(to_python(*event)) : std::nullopt;
+      return event;
     });
   }
 
@@ -56,7 +68,11 @@ class SharedFeed {
     const Turns::Turn turn(turns_);
     const std::shared_ptr<Feed> feed = open();
     const Contents items = feed->contents(page);
-    return tuple_of(items.values, items.cursor, items.sequence);
+    const auto pair = [&](std::size_t at) {
+      const auto key = *items.values[2 * at], value = *items.values[2 * at + 1];
+      return tuple_of(key, to_python(has_records_ ? feed->record(key, value) : Record(), value));
+    };
+    return tuple_of(list_of(items.values.size() / 2, pair), items.cursor, items.sequence);
   }
 
  private:
@@ -65,7 +81,16 @@ class SharedFeed {
     return feed_;
   }
 
+  void add_records(ChangeFeed& feed, const Change& change) { records_.push_back(feed.record(change)); }
+  void add_records(ValueFeed& feed, const Update& update) {
+    records_.insert(records_.end(),
+                    {feed.record(update.key, update.before), feed.record(update.key, update.after)});
+  }
+
+  const bool has_records_;
   Turns turns_;
+  decltype(std::declval<Feed>().next()) untaken_;  // While its records cannot be had.
+  std::vector<Record> records_;
   SequenceNumber cursor_;  // Other threads may ask for it during a call.
   std::shared_ptr<Feed> feed_;
 };
@@ -73,8 +98,12 @@ class SharedFeed {
 }  // namespace
 
 Ref wrap(Mirror mirror) { return Object<SharedMirror>::make(std::move(mirror)); }
-Ref wrap(ChangeFeed feed) { return Object<SharedFeed<ChangeFeed>>::make(std::move(feed)); }
-Ref wrap(ValueFeed feed) { return Object<SharedFeed<ValueFeed>>::make(std::move(feed)); }
+Ref wrap(ChangeFeed feed, bool has_records) {
+  return Object<SharedFeed<ChangeFeed>>::make(std::move(feed), has_records);
+}
+Ref wrap(ValueFeed feed, bool has_records) {
+  return Object<SharedFeed<ValueFeed>>::make(std::move(feed), has_records);
+}
 
 void add_feeds(PyObject* module) {
   SharedMirror::define<SharedMirror>()

@@ -21,9 +21,13 @@ class Reads {
     Class<T> defined;
     defined.template def<&Reads::read>("read(keys, after)")
         .template def<&Reads::read_ranges>("read_ranges(ranges, after)")
+        .template def<&Reads::read_fields>("read_fields(fields, after)")
+        .template def<&Reads::read_records>("read_records(keys, after)")
         .template def<&Reads::list>("list(prefix, place, seal)");
-    if constexpr (!std::is_same_v<Source, Mirror>)
-      defined.template def<&Reads::find>("find(pattern, parts, cursor, after)");
+    if constexpr (!std::is_same_v<Source, Mirror>) {
+      defined.template def<&Reads::find>("find(pattern, parts, cursor, after)")
+          .template def<&Reads::find_records>("find_records(pattern, parts, cursor, after)");
+    }
     return defined;
   }
 
@@ -35,6 +39,14 @@ class Reads {
     return serve([&](Source& source) { return source.read_ranges_after(after, ranges); });
   }
 
+  Ref read_fields(const std::vector<Field>& fields, SequenceNumber after) {
+    return serve([&](Source& source) { return source.read_fields_after(after, fields); });
+  }
+
+  Ref read_records(const Keys& keys, SequenceNumber after) {
+    return serve([&](Source& source) { return source.read_records_after(after, keys); });
+  }
+
   Ref list(std::string_view prefix, std::uint64_t place, std::uint64_t seal) {
     const Loan loan(*this);
     const Listing page = served(wait_for([&] { return loan.source->list(prefix, {place, seal}); }));
@@ -43,6 +55,11 @@ class Reads {
 
   Ref find(std::string_view pattern, const Keys& parts, std::string_view cursor, SequenceNumber after) {
     return serve([&](Source& source) { return source.find(pattern, parts, cursor, after); });
+  }
+
+  Ref find_records(std::string_view pattern, const Keys& parts, std::string_view cursor,
+                   SequenceNumber after) {
+    return serve([&](Source& source) { return source.find_records(pattern, parts, cursor, after); });
   }
 
   // A Source that is on loan ends with its call.
@@ -101,7 +118,7 @@ class Reads {
 
 // These take over what a Client has opened.
 Ref wrap(Mirror mirror);
-Ref wrap(ChangeFeed feed);
-Ref wrap(ValueFeed feed);
+Ref wrap(ChangeFeed feed, bool has_records);
+Ref wrap(ValueFeed feed, bool has_records);
 
 }  // namespace tidecast::python

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 
@@ -50,6 +51,28 @@ Ref class_of(std::uint64_t book) {
   return made;
 }
 
+Ref to_dictionary(const Record& record, bool has_missing) {
+  Ref fields(PyDict_New());
+  for (std::size_t at = 0; at < record.size(); ++at) {
+    if (const FieldValue field = record.at(at); field || has_missing)
+      check(PyDict_SetItem(fields.get(), to_text(field.name).get(), to_python(field).get()));
+  }
+  return fields;
+}
+
+Record record_at(std::span<const Record> records, std::size_t at) {
+  return records.empty() ? Record() : records[at];
+}
+
+Ref to_page(PyObject* type, const GroupPage& page, std::span<const Record> records) {
+  Ref members(PyDict_New());
+  for (std::size_t at = 0; at < page.keys.size(); ++at) {
+    const Ref value = to_python(record_at(records, at), page.values[at]);
+    check(PyDict_SetItem(members.get(), to_python(page.keys[at]).get(), value.get()));
+  }
+  return named_tuple(type, page.sequence, std::move(members), page.cursor);
+}
+
 }  // namespace
 
 void Classes::adopt(PyObject* names) {
@@ -71,6 +94,9 @@ void Classes::adopt(PyObject* names) {
              .update = named("Update"),
              .change_event = named("ChangeEvent"),
              .update_event = named("UpdateEvent"),
+             .field_reading = named("FieldReading"),
+             .record_reading = named("RecordReading"),
+             .record_page = named("RecordPage"),
              .statuses = members("Status"),
              .kinds = members("Kind")};
 }
@@ -87,8 +113,7 @@ void Arguments::read(PyObject* from, std::string_view& to) {
   if (PyByteArray_Check(from) || PyMemoryView_Check(from))
     from = copies_.emplace_back(PyBytes_FromObject(from)).get();
   if (!PyBytes_Check(from)) {
-    PyErr_Format(PyExc_TypeError, "expected bytes or str, not %R: store numbers with put_int()",
-                 Py_TYPE(from));
+    PyErr_Format(PyExc_TypeError, "expected bytes or str, not %R: store numbers in fields", Py_TYPE(from));
     throw Raised();
   }
   char* bytes = nullptr;
@@ -127,6 +152,10 @@ void Arguments::unpack(PyObject* from, auto&... to) {
 
 void Arguments::read(PyObject* from, Range& to) { unpack(from, to.key, to.offset, to.size); }
 
+void Arguments::read(PyObject* from, Field& to) {
+  PyTuple_Check(from) || PyList_Check(from) ? unpack(from, to.key, to.name) : read(from, to.key);
+}
+
 void Arguments::read(PyObject* from, Place& to) {
   to.word = PyUnicode_Check(from) ? as<std::string>(from) : std::to_string(as<std::uint32_t>(from));
 }
@@ -157,28 +186,54 @@ Ref to_python(const Reading& reading) {
   return named_tuple(classes.reading, reading.sequence, reading.values);
 }
 
-Ref to_python(const GroupPage& page) {
-  Ref members(PyDict_New());
-  for (std::size_t at = 0; at < page.keys.size(); ++at)
-    check(PyDict_SetItem(members.get(), to_python(page.keys[at]).get(), to_python(page.values[at]).get()));
-  return named_tuple(classes.group_page, page.sequence, std::move(members), page.cursor);
+Ref to_python(const GroupPage& page) { return to_page(classes.group_page, page, {}); }
+
+Ref to_python(const RecordPage& page) { return to_page(classes.record_page, page, page.records); }
+
+Ref to_python(const FieldValue& field) {
+  switch (field.type) {
+    case FieldValue::Type::integer: return to_python(field.number);
+    case FieldValue::Type::text: return to_text(field.data);
+    case FieldValue::Type::bytes: return to_python(field.data);
+    case FieldValue::Type::part: return tuple_of(field.number, field.data);
+    case FieldValue::Type::missing: break;
+  }
+  return Ref::to(Py_None);
 }
 
-Ref to_python(const Change& change) {
-  return named_tuple(classes.change, member(classes.kinds, change.kind), change.key,
-                     std::uint64_t{change.offset}, change.bytes);
+Ref to_python(const FieldReading& reading) {
+  return named_tuple(classes.field_reading, reading.sequence, reading.fields);
 }
 
-Ref to_python(const Update& update) {
-  return named_tuple(classes.update, update.key, update.before, update.after);
+Ref to_python(const Record& record, std::optional<std::string_view> value) {
+  return value && record.has_layout() ? to_dictionary(record, true) : to_python(value);
 }
 
-Ref to_python(const Event<Change>& event) {
-  return named_tuple(classes.change_event, event.sequence, event.unix_us, event.changes);
+Ref to_python(const RecordReading& reading) {
+  const auto record = [&](std::size_t at) { return to_python(reading.records[at], reading.values[at]); };
+  return named_tuple(classes.record_reading, reading.sequence, list_of(reading.records.size(), record));
 }
 
-Ref to_python(const Event<Update>& event) {
-  return named_tuple(classes.update_event, event.sequence, event.unix_us, event.changes);
+Ref to_python(const Event<Change>& event, std::span<const Record> records) {
+  const auto change = [&](std::size_t at) {
+    const auto& [kind, offset, key, bytes] = event.changes[at];
+    const Record record = record_at(records, at);
+    return named_tuple(
+        classes.change, member(classes.kinds, kind), key, std::uint64_t{offset},
+        record.has_layout() ? to_dictionary(record, kind == Change::Kind::put) : to_python(bytes));
+  };
+  return named_tuple(classes.change_event, event.sequence, event.unix_us,
+                     list_of(event.changes.size(), change));
+}
+
+Ref to_python(const Event<Update>& event, std::span<const Record> records) {
+  const auto update = [&](std::size_t at) {
+    const auto& [key, before, after] = event.changes[at];
+    return named_tuple(classes.update, key, to_python(record_at(records, 2 * at), before),
+                       to_python(record_at(records, 2 * at + 1), after));
+  };
+  return named_tuple(classes.update_event, event.sequence, event.unix_us,
+                     list_of(event.changes.size(), update));
 }
 
 void raise_for(const Outcome& outcome) {
@@ -191,10 +246,12 @@ void raise_for(const Outcome& outcome) {
 }
 
 void raise_for(const Reading& refusal, PyObject* misuse) {
-  const std::string_view why = refusal.reason;
+  // These depend on what the cluster holds.
+  constexpr std::array<std::string_view, 5> kRefusals{"bad_cursor", "needs_book", "too_old", "no_layout",
+                                                      "no_field"};
   const bool is_misuse =
-      refusal.refusal == Refusal::invalid && why != "bad_cursor" && why != "needs_book" && why != "too_old";
-  raise(is_misuse ? misuse : classes.refused, why);
+      refusal.refusal == Refusal::invalid && std::ranges::count(kRefusals, refusal.reason) == 0;
+  raise(is_misuse ? misuse : classes.refused, refusal.reason);
 }
 
 }  // namespace tidecast::python

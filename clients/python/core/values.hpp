@@ -18,6 +18,7 @@ struct Classes {
 
   PyObject *error, *unavailable, *discarded, *not_applied, *fenced, *in_doubt, *refused, *feed_broken;
   PyObject *sequence_number, *reading, *group_page, *outcome, *change, *update, *change_event, *update_event;
+  PyObject *field_reading, *record_reading, *record_page;
   PyObject *statuses, *kinds;  // Tuples, in the order of C++'s values.
 };
 inline Classes classes;
@@ -40,6 +41,8 @@ class Arguments {
   void read(PyObject* from, SequenceNumber& to);
   void read(PyObject* from, Range& to);
   void read(PyObject* from, Place& to);
+  void read(PyObject* from, Field& to);  // A key and a name, or only a key.
+  void read(PyObject* from, bool& to) { to = from == Py_True; }
   void read(PyObject* from, std::pair<std::string_view, PyObject*>& to);
   template <class T>
   void read(PyObject* from, std::optional<T>& to) {
@@ -81,22 +84,30 @@ Ref to_python(SequenceNumber number);
 Ref to_python(const Outcome& outcome);
 Ref to_python(const Reading& reading);
 Ref to_python(const GroupPage& page);
-Ref to_python(const Change& change);
-Ref to_python(const Update& update);
-Ref to_python(const Event<Change>& event);
-Ref to_python(const Event<Update>& event);
+Ref to_python(const FieldValue& field);
+Ref to_python(const FieldReading& reading);
+Ref to_python(const RecordReading& reading);
+Ref to_python(const RecordPage& page);
+// A dictionary of its fields. The value itself if that is missing or has no layout.
+Ref to_python(const Record& record, std::optional<std::string_view> value);
+// `records` has one for each change, two for each update, or none.
+Ref to_python(const Event<Change>& event, std::span<const Record> records);
+Ref to_python(const Event<Update>& event, std::span<const Record> records);
 
 template <class T>
 Ref to_python(std::optional<T> value) {
   return value ? to_python(std::move(*value)) : Ref::to(Py_None);
 }
 
+Ref list_of(std::size_t size, auto item_at) {
+  Ref list(PyList_New(size));
+  for (std::size_t at = 0; at < size; ++at) PyList_SetItem(list.get(), at, item_at(at).release());
+  return list;
+}
+
 template <class T>
 Ref to_python(std::span<const T> items) {
-  Ref list(PyList_New(items.size()));
-  for (std::size_t at = 0; at < items.size(); ++at)
-    PyList_SetItem(list.get(), at, to_python(items[at]).release());
-  return list;
+  return list_of(items.size(), [&](std::size_t at) { return to_python(items[at]); });
 }
 
 template <class... Items>

@@ -7,13 +7,13 @@ from ._core import Write
 from .client import Client
 from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, Refused, Unavailable
 from .feed import ChangeFeed, ValueFeed
-from .results import (Change, ChangeEvent, GroupPage, Kind, Outcome, Reading, SequenceNumber, Status, Update,
-                      UpdateEvent, encode_int64, int64_at)
+from .results import (Change, ChangeEvent, FieldReading, GroupPage, Kind, Outcome, Reading, Record,
+                      RecordPage, RecordReading, SequenceNumber, Status, Update, UpdateEvent)
 from .sources import Mirror, Reader
 
 __all__ = ["Change", "ChangeEvent", "ChangeFeed", "Client", "Discarded", "Error", "FeedBroken", "Fenced",
-           "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome", "Reader", "Reading", "Refused",
-           "SequenceNumber", "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write",
-           "encode_int64", "int64_at"]
+           "FieldReading", "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome", "Reader",
+           "Reading", "Record", "RecordPage", "RecordReading", "Refused", "SequenceNumber", "Status",
+           "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write"]
 
 _core.adopt(globals())

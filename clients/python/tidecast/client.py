@@ -139,21 +139,43 @@ class Client(NodeSource):
         """
         return self._native.wait_remote(sequence, timeout)
 
-    def changes(self, prefixes: Prefixes = (), cursor: str | None = None) -> ChangeFeed:
+    def declare(self, pattern: str, fields: str) -> SequenceNumber:
+        """Gives keys named fields, as in declare("account:?", "limit INT state TEXT 8"), or adds some.
+
+        It is safe to repeat, and returns a number at which it holds. Raises Error if such keys exist already.
+        """
+        return self._native.declare(pattern, fields)
+
+    def adopt(self, pattern: str, fields: str) -> SequenceNumber:
+        """The same over keys that exist, if all their values fit."""
+        return self._native.adopt(pattern, fields)
+
+    def drop_layout(self, pattern: str) -> SequenceNumber:
+        """Only while no key matches."""
+        return self._native.drop_layout(pattern)
+
+    def layouts(self) -> list[str]:
+        """The active layouts, each as its pattern and fields."""
+        return self._native.layouts()
+
+    def changes(self, prefixes: Prefixes = (), cursor: str | None = None, *,
+                records: bool = False) -> ChangeFeed:
         """The acknowledged writes to those prefixes, or with none to every key, from a feed's cursor or now.
 
-        Like the next two, it may outlive the client, and raises FeedBroken and Unavailable.
+        With `records`, keys that have a layout come as their fields. Like the next two, it may outlive the
+        client, and raises FeedBroken and Unavailable.
         """
-        return ChangeFeed(self._native.changes(_listed(prefixes), cursor or ""))
+        return ChangeFeed(self._native.changes(_listed(prefixes), cursor or "", bool(records)))
 
     def follow(self, prefixes: Prefixes = (), file: File = None, cursor: str | None = None, *,
-               staleness: float = 0.1) -> ValueFeed:
+               staleness: float = 0.1, records: bool = False) -> ValueFeed:
         """The same writes, as each key's whole value before and after.
 
         Its mirror starts from `file` if that exists, and otherwise from a snapshot. It is brought up to
         `cursor` silently.
         """
-        return ValueFeed(self._native.follow(_listed(prefixes), _path(file), cursor or "", _bound(staleness)))
+        return ValueFeed(self._native.follow(_listed(prefixes), _path(file), cursor or "", _bound(staleness),
+                                             bool(records)))
 
     def mirror(self, prefixes: Prefixes = (), file: File = None, *, staleness: float = 0.1) -> Mirror:
         """A mirror for checks, which threads of its own keep current, and save to `file`."""

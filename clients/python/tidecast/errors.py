@@ -43,6 +43,7 @@ class Refused(Error):
     or unreachable.
 
     It is bad_cursor if a listing must start again, and no_pattern or no_room if no node can find a group.
+    It is no_layout or no_field if a field that was read is not declared.
     """
 
     def __init__(self, reason: str) -> None:

@@ -3,7 +3,7 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Iterator
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from . import _core
 from .results import ChangeEvent, SequenceNumber, UpdateEvent
@@ -76,13 +76,13 @@ class ValueFeed(Feed[UpdateEvent]):
         super().close()
         self.mirror.close()
 
-    def contents(self) -> Iterator[tuple[bytes, bytes]]:
+    def contents(self) -> Iterator[tuple[bytes, Any]]:
         """Yields each key and its value at `cursor`, however old that is: what a new consumer starts from."""
         page, first = 0, self.sequence
         while True:
             items, page, sequence = self._native.contents(page)
             if sequence != first:
                 raise RuntimeError("the feed has moved on")
-            yield from zip(items[::2], items[1::2])
+            yield from items
             if page == 0:
                 return

@@ -3,29 +3,13 @@ and an enum's is that of C++."""
 from __future__ import annotations
 
 import enum
-import struct
 from typing import Any, NamedTuple
 
 from . import _core
 
 Data = bytes | str  # Text is sent as UTF-8.
-
-_INT64 = struct.Struct("<q")
-_MAX_INTEGER = 2**53
-
-
-def encode_int64(number: int) -> bytes:
-    """The eight bytes that add(), at_most() and at_least() work on."""
-    return _INT64.pack(number)
-
-
-def int64_at(value: bytes, offset: int = 0) -> int:
-    """Raises ValueError if those eight bytes are beyond 2^53 from zero, as text and doubles are."""
-    number: int = _INT64.unpack_from(value, offset)[0]
-    if abs(number) > _MAX_INTEGER:
-        raise ValueError(f"{_INT64.pack(number)!r} is text, or else no int64 within 2^53 of zero: "
-                         "store numbers with put_int()")
-    return number
+# A key's fields by name: each an int, a str or bytes, or None if the record is older than the field.
+Record = dict[str, Any]
 
 
 class SequenceNumber(int):
@@ -89,6 +73,22 @@ class GroupPage(NamedTuple):
     cursor: bytes  # For the next page, on any node. Empty after the last.
 
 
+class FieldReading(NamedTuple):
+    sequence: SequenceNumber
+    fields: list[Any]  # As in a Record. None too if the key does not exist.
+
+
+class RecordReading(NamedTuple):
+    sequence: SequenceNumber
+    records: list[Record | bytes | None]  # Bytes if the key has no layout, and None if it does not exist.
+
+
+class RecordPage(NamedTuple):
+    sequence: SequenceNumber
+    members: dict[bytes, Record | bytes]
+    cursor: bytes
+
+
 class Kind(str, enum.Enum):
     PUT = "put"
     PATCH = "patch"
@@ -96,18 +96,25 @@ class Kind(str, enum.Enum):
 
 
 class Change(NamedTuple):
-    """One step of a write. Apply them in order, since several may name one key."""
+    """One step of a write. Apply them in order, since several may name one key.
+
+    In a feed of records, `data` is a Record if the key had a layout. That of a patch has only the fields that
+    it sets, and part of a BYTES field is an offset in that, and bytes.
+    """
     kind: Kind
     key: bytes
     offset: int  # Of a patch, in the value.
-    data: bytes  # The value of a put, or the bytes of a patch.
+    data: Any  # The value of a put, or the bytes of a patch.
 
 
 class Update(NamedTuple):
-    """All that a write did to one key. A value is None if the key does not exist."""
+    """All that a write did to one key. A value is None if the key does not exist.
+
+    Otherwise it is bytes, or in a feed of records, a Record if the key has a layout.
+    """
     key: bytes
-    before: bytes | None
-    after: bytes | None
+    before: Any
+    after: Any
 
 
 class ChangeEvent(NamedTuple):

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, TypeVar
 
 from . import _core
-from .results import Data, GroupPage, Reading
+from .results import Data, FieldReading, GroupPage, Reading, RecordPage, RecordReading
 
 _Self = TypeVar("_Self")
 
@@ -33,6 +33,14 @@ class Source:
         """The same for chosen bytes, each range a key, an offset and a length. It may come back short."""
         return self._native.read_ranges(ranges, after)
 
+    def read_fields(self, *fields: tuple[Data, str] | Data, after: int = 0) -> FieldReading:
+        """The same for declared fields, each a key and a name, or a key whose layout is one number."""
+        return self._native.read_fields(fields, after)
+
+    def read_records(self, *keys: Data, after: int = 0) -> RecordReading:
+        """The same for all the fields of these keys."""
+        return self._native.read_records(keys, after)
+
     def keys(self, prefix: Data = b"") -> Iterator[bytes]:
         """Yields the keys that start with `prefix`, in no order, and once each. Raises Refused.
 
@@ -57,6 +65,10 @@ class NodeSource(Source):
         A group of up to 1,000 keys comes whole, and a larger one in pages. Raises Refused.
         """
         return self._native.find(pattern, parts, cursor, after)
+
+    def find_records(self, pattern: Data, *parts: Data, cursor: Data = b"", after: int = 0) -> RecordPage:
+        """The same with their fields."""
+        return self._native.find_records(pattern, parts, cursor, after)
 
 
 class Reader(NodeSource):

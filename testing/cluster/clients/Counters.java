@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import tidecast.Client;
+import tidecast.Field;
+import tidecast.FieldValue;
 import tidecast.Outcome;
 import tidecast.Reading;
 import tidecast.Write;
@@ -22,6 +24,7 @@ public final class Counters {
     Client.Options options =
         new Client.Options(List.of(arguments[0]), "gateway", null, null, null, Duration.ofSeconds(60));
     try (Client client = new Client(options)) {
+      client.declare("count:?", "INT");
       AtomicLong writes = new AtomicLong();
       List<Thread> threads = new ArrayList<>();
       for (int i = 0; i < Integer.parseInt(arguments[1]); i++) {
@@ -48,10 +51,10 @@ public final class Counters {
         failing.add(key, 0, 1);
       }
       failing.absent(key);
-      long sequence = client.write(write.put(key, Write.int64(0))).sequence();
+      long sequence = client.write(write.putInt(key, 0)).sequence();
       for (boolean more = true; more || taken < submitted; taken++) {
         for (; more && submitted < taken + depth; submitted++) {
-          write.clear().equalTo(key, 0, Write.int64(submitted - submitted / 8)).add(key, 0, 1);
+          write.clear().equalTo(key, FieldValue.of("value", submitted - submitted / 8)).add(key, 0, 1);
           if (depth > 1) {
             client.submit(submitted % 8 == 7 ? failing : write);
           }
@@ -66,11 +69,11 @@ public final class Counters {
         more = !over;
       }
     }
-    Reading reading = client.read(key);
+    Reading reading = client.readFields(new Field(key));
     while (!reading.isServed()) {
-      reading = client.read(key);
+      reading = client.readFields(new Field(key));
     }
-    assert reading.int64(0, 0) == taken - taken / 8;
+    assert reading.field(0).integer() == taken - taken / 8;
     return taken;
   }
 }

@@ -1,7 +1,10 @@
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import tidecast.Client;
+import tidecast.Field;
 import tidecast.ListCursor;
 import tidecast.Outcome;
 import tidecast.Range;
@@ -22,6 +25,7 @@ public final class Gateway {
         Reader reader = new Reader(Path.of(arguments[1]));
         Write write = new Write()) {
       reader.setPatience(java.time.Duration.ofSeconds(10));
+      List.of("exposure:é", "desk", "limit").forEach(key -> client.declare(key, "INT"));
       write.putDefaultInt("exposure:é", 0).add("exposure:é", 0, 600).atMost("exposure:é", 0, 1000);
       write.putInt("desk", 1).patchInt("desk", 0, 2).atLeast("desk", 0, 2);
       System.out.println(client.write(write).status());
@@ -34,10 +38,11 @@ public final class Gateway {
 
       Range[] ranges = {Range.of("exposure:é", 0, 8), Range.whole("none"), Range.whole("empty")};
       for (Reading each : List.of(client.read(ranges), reader.readAfter(client.sequence(), ranges))) {
-        System.out.println(each.int64(0, 0) + " " + each.values()[1] + " " + each.values()[2].length);
+        System.out.println(ByteBuffer.wrap(each.values()[0]).order(ByteOrder.LITTLE_ENDIAN).getLong() + " "
+            + each.values()[1] + " " + each.values()[2].length);
       }
       try {
-        reader.read("exposure:text").int64(0, 0);
+        reader.readFields(new Field("exposure:text")).field(0).integer();
       } catch (TidecastException refusal) {
         System.out.println("text is refused");
       }
@@ -81,10 +86,10 @@ public final class Gateway {
       applied += client.next().isApplied() ? 1 : 0;
     }
     long written = System.nanoTime();
-    Range exposure = Range.of("exposure:é", 0, 8);
+    Field exposure = new Field("exposure:é");
     int right = 0;
     for (int i = 0; i < count; i++) {
-      right += reader.readAfter(client.sequence(), exposure).int64(0, 0) == 600 + count ? 1 : 0;
+      right += reader.readFieldsAfter(client.number(), exposure).field(0).integer() == 600 + count ? 1 : 0;
     }
     System.out.println(applied + " " + right);
     System.err.printf("%d ns a write, %d ns a read%n", (written - start) / count, (System.nanoTime() - written) / count);

@@ -9,7 +9,7 @@ public class Slips {
     Duration ever = ChronoUnit.FOREVER.getDuration();
     try (Client client = new Client(new Client.Options(List.of(words[0]), "java", null, null, null, ever, ever));
          Write write = new Write()) {
-      client.waitRemote(client.write(write.putInt("k", 1)).sequence(), ever);
+      client.waitRemote(client.write(write.remove("k")).sequence(), ever);
     } catch (TidecastException error) {
       System.out.println(error.getMessage());
     }

@@ -21,11 +21,13 @@ int main(int argc, char** argv) {
                   .password = getenv("GATEWAY_PASSWORD"), .tls_ca = getenv("GATEWAY_TLS_CA"));
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   tidecast_write* write = tidecast_write_new();
-  const char zero[8] = {0};
-  tidecast_write_clause(write, TIDECAST_DEFAULT, "total", 5, 0, 0, zero, sizeof zero);
+  tidecast_client_declare(client, "total", "INT", NULL);
+  tidecast_client_declare(client, "bounds", "low INT high INT", NULL);
+  tidecast_write_clause(write, TIDECAST_DEFAULT_INT, "total", 5, 0, 0, NULL, 0);
   tidecast_write_clause(write, TIDECAST_ADD, "total", 5, 0, 1, NULL, 0);
-  const char bounds[16] = {1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-  tidecast_write_clause(write, TIDECAST_DEFAULT, "bounds", 6, 0, 0, bounds, sizeof bounds);
+  const tidecast_value bounds[] = {{"low", TIDECAST_INTEGER, .number = 1},
+                                   {"high", TIDECAST_INTEGER, .number = 1L << 32}};
+  tidecast_write_fields(write, TIDECAST_DEFAULT, "bounds", 6, bounds, 2);
   tidecast_write_clause(write, TIDECAST_AT_LEAST_KEY, "total", 5, 0, 0, "bounds", 6);
   tidecast_write_clause(write, TIDECAST_AT_MOST_KEY, "total", 5, 0, 8, "bounds", 6);
   if (tidecast_write_clause(write, TIDECAST_AT_MOST_KEY, "total", 5, 0, 1L << 32, "bounds", 6) != -1)
@@ -41,13 +43,10 @@ int main(int argc, char** argv) {
   const long written = nanoseconds();
   tidecast_number last;
   tidecast_client_sequence(client, &last);
-  const tidecast_range total = {{"total", 5}, 0, TIDECAST_WHOLE};
+  const tidecast_field total = {{"total", 5}, NULL};
   for (long i = 0; i < count; i++) {
-    const tidecast_reading* got = tidecast_reader_read(reader, &last, &total, 1);
-    int64_t number = -1;
-    if (got->refusal == TIDECAST_SERVED)
-      tidecast_int64_at(got->values[0].data, got->values[0].size, 0, &number);
-    right += number == count;
+    const tidecast_reading* got = tidecast_reader_read_fields(reader, &last, &total, 1);
+    right += got->refusal == TIDECAST_SERVED && got->records->fields[0].number == count;
   }
   printf("%ld %ld\n", applied, right);
   fprintf(stderr, "%ld ns a write, %ld ns a read\n", (written - start) / count,

@@ -13,7 +13,6 @@ static const tidecast_range kRange = {{"k", 1}, 0, 1}, kNoRange = {{NULL, 1}, 0,
 static const tidecast_bytes kKey = {"k", 1}, kNoKey = {NULL, 1};
 static const tidecast_reading* reading;
 static const tidecast_event* event;
-static int64_t number;
 static tidecast_number written = {1, 0};
 static char room[64];
 
@@ -87,8 +86,16 @@ int main(int argc, char** argv) {
   tidecast_feed* feed = tidecast_client_follow(client, FEED(.staleness_ms = ever));
   assert(client && reader && write && feed);
 
-  REFUSED(tidecast_int64_at(NULL, 8, 0, &number) < 0);
-  REFUSED(tidecast_int64_at(room, 8, 0, NULL) < 0);
+  REFUSED(!tidecast_reader_read_fields(reader, NULL, NULL, 1));
+  REFUSED(!tidecast_client_read_records(client, NULL, &kNoKey, 1));
+  REFUSED(!tidecast_mirror_read_fields(NULL, NULL, NULL, 0));
+  REFUSED(!tidecast_reader_find_records(NULL, NULL, "k*", NULL, 0, NULL, 0));
+  REFUSED(tidecast_write_fields(write, TIDECAST_PUT, "k", 1, NULL, 1) < 0);
+  REFUSED(tidecast_write_bound(write, TIDECAST_AT_MOST_KEY, NULL, NULL) < 0);
+  REFUSED(tidecast_client_declare(client, NULL, "INT", NULL) < 0);
+  REFUSED(tidecast_client_adopt(client, "k", NULL, NULL) < 0);
+  REFUSED(tidecast_client_drop_layout(NULL, "k", NULL) < 0);
+  REFUSED(!tidecast_client_layouts(NULL));
   REFUSED(!tidecast_reader_read(reader, NULL, NULL, 1));
   REFUSED(!tidecast_client_read(client, NULL, &kNoRange, 1));
   REFUSED(!tidecast_reader_list(reader, NULL, 1, NULL));

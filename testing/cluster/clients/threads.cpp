@@ -11,7 +11,7 @@
 namespace {
 
 using namespace std::chrono_literals;
-using tidecast::Client, tidecast::encode_int64, tidecast::Outcome, tidecast::Write;
+using tidecast::Client, tidecast::Outcome, tidecast::Write;
 
 std::atomic<bool> is_over = false;
 
@@ -30,12 +30,11 @@ std::int64_t count(Client& client, int thread, std::int64_t depth, std::mutex* t
   failing.absent(key);
   std::int64_t submitted = 0, taken = 0;
   std::uint64_t sequence = 0;
-  if (const auto held = turn(); !client.write(write.put(key, encode_int64(0))))
-    check(false, "the first write");
+  if (const auto held = turn(); !client.write(write.put_int(key, 0))) check(false, "the first write");
   while (!is_over || taken < submitted) {
     const auto held = turn();
     for (; !is_over && submitted < taken + depth; ++submitted) {
-      write.clear().equals(key, 0, encode_int64(submitted - submitted / 8)).add(key, 0, 1);
+      write.clear().equals(key, "value", submitted - submitted / 8).add(key, 0, 1);
       client.submit(submitted % 8 == 7 ? failing : write);
     }
     if (taken == submitted) break;
@@ -48,8 +47,8 @@ std::int64_t count(Client& client, int thread, std::int64_t depth, std::mutex* t
     }
   }
   const auto held = turn();
-  const tidecast::Reading reading = client.read({key});
-  check(reading && reading.values[0] == encode_int64(taken - taken / 8), "the count in " + key);
+  const tidecast::FieldReading reading = client.read_fields({{key}});
+  check(reading && reading.fields[0].integer() == taken - taken / 8, "the count in " + key);
   return taken;
 }
 
@@ -71,6 +70,7 @@ int main(int argc, char** argv) {
     return Client({.servers = {argv[1]}, .name = name, .timeout = 60s, .patience = 10s});
   };
   Client shared = connect("gateway");
+  shared.declare("count:?", "INT");
   std::mutex turns;
   std::atomic<std::int64_t> writes = 0;
   std::vector<std::jthread> threads;

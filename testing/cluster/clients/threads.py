@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from tidecast import Client, Reader, Write, encode_int64, int64_at
+from tidecast import Client, Reader, Write
 
 THREADS, ROUNDS = 4, 100
 sys.setswitchinterval(1e-6)
@@ -69,12 +69,13 @@ for _ in range(20):
         each.result()
 
 # A write that grows while it is being sent goes out as it was at some moment.
-growing = Write().put("n", encode_int64(0))
+client.declare("n", "INT")
+growing = Write().put_int("n", 0)
 adding = pool.submit(lambda: [growing.add("n", 0, 1) for _ in range(200)])
 while not adding.done():
     client.write(growing)
 client.write(growing)
-assert int64_at(client.read("n").values[0]) == 200
+assert client.read_fields("n").fields == [200]
 
 client.submit(Write().absent("n"))
 for call in (client.next, lambda: client.submit(Write())):

@@ -40,12 +40,14 @@ class Workload {
  public:
   Workload(const tidecast::ClientOptions& options, std::size_t keys) : client_(options), totals_(keys) {
     for (std::size_t key = 0; key < keys; ++key) names_.push_back(options.name + ":" + std::to_string(key));
+    client_.declare(options.name + ":?", "total INT rest BYTES");
     request_ = client_.last_request();
   }
 
   std::uint64_t load(std::size_t value_bytes) {
-    const std::string zeros(value_bytes, '\0');
-    for (const std::string& name : names_) submit(write_.clear().put(name, zeros));
+    const std::string zeros(value_bytes - 8, '\0');
+    for (const std::string& name : names_)
+      submit(write_.clear().put_fields(name, {{"total", 0}, {"rest", zeros}}));
     drain();
     return names_.size();
   }
@@ -57,7 +59,7 @@ class Workload {
       const auto key = static_cast<std::size_t>(std::pow(names_.size() + 1, fraction_(random_))) - 1;
       const auto amount = static_cast<std::int64_t>(1 + done % 1000);
       totals_[key] += amount;
-      submit(write_.clear().add(names_[key], 0, amount));
+      submit(write_.clear().add(names_[key], "total", amount));
     }
     drain();
     check(client_.last_request() == request_, "a request number was skipped");
@@ -68,14 +70,14 @@ class Workload {
     constexpr std::size_t kMostKeys = 256;
     for (std::size_t first = 0; first < names_.size(); first += kMostKeys) {
       const auto names = std::span(names_).subspan(first, std::min(kMostKeys, names_.size() - first));
-      const tidecast::Reading reading =
-          until_served([&] { return client_.read(Keys(names.begin(), names.end())); });
+      const tidecast::RecordReading reading =
+          until_served([&] { return client_.read_records(Keys(names.begin(), names.end())); });
       check(reading.sequence >= sequence_, "a read went back in time");
       check(reading.values.size() == names.size(), "a read has the wrong number of values");
       for (std::size_t at = 0; at < names.size(); ++at) {
         const std::string_view value = reading.values[at].value_or("");
         check(value.size() == value_bytes, "a value has the wrong size");
-        check(tidecast::int64_at(value) == totals_[first + at], "a write was lost or doubled");
+        check(reading.records[at]["total"].integer() == totals_[first + at], "a write was lost or doubled");
       }
     }
     return names_.size();
@@ -91,7 +93,8 @@ class Workload {
       });
       for (std::size_t at = 0; at < keys.size(); ++at) {
         const std::string_view value = reading.values[at].value_or("");
-        check(value.size() == 8 && tidecast::int64_at(value) == totals_[keys[at]], "a range is wrong");
+        check(value == std::string_view(reinterpret_cast<const char*>(&totals_[keys[at]]), 8),
+              "a range is wrong");
       }
     }
     return names_.size();

@@ -10,12 +10,12 @@ import signal
 import sys
 import time
 
-from tidecast import Client, Refused, Write, encode_int64, int64_at
+from tidecast import Client, Refused, Write
 
 server, name = sys.argv[1:3]
 keys, value_bytes, writes = map(int, sys.argv[3:])
 names = [f"{name}:{key}" for key in range(keys)]
-totals = [0] * keys
+totals, rest = [0] * keys, bytes(value_bytes - 8)
 stopping = []
 client = Client(server.split(","), name=name, timeout=60, user=os.getenv("LOGIN", ""),
                 password=os.getenv("PASSWORD"), tls_ca=os.getenv("TLS_CA"))
@@ -36,7 +36,7 @@ def fills():
     for done in range(writes) if writes else itertools.takewhile(lambda _: not stopping, itertools.count()):
         key, amount = int((keys + 1) ** draw()) - 1, 1 + done % 1000  # Key k has a chance near 1/k.
         totals[key] += amount
-        yield Write().add(names[key], 0, amount)
+        yield Write().add(names[key], "total", amount)
 
 
 def until_served(read):
@@ -51,9 +51,9 @@ def until_served(read):
 def audit():
     written = client.sequence
     for first in range(0, keys, 256):
-        sequence, values = until_served(lambda: client.read(*names[first:first + 256]))
-        assert sequence >= written and {len(value) for value in values} == {value_bytes}
-        assert [int64_at(value) for value in values] == totals[first:first + 256], "lost or doubled"
+        sequence, records = until_served(lambda: client.read_records(*names[first:first + 256]))
+        assert sequence >= written and {record["rest"] for record in records} == {rest}
+        assert [record["total"] for record in records] == totals[first:first + 256], "lost or doubled"
     return keys
 
 
@@ -61,7 +61,7 @@ def check_totals():
     for first in range(keys):
         some = (first, first // 2, 0)
         _, values = until_served(lambda: client.read_ranges(*((names[key], 0, 8) for key in some)))
-        assert values == [encode_int64(totals[key]) for key in some], "a range is wrong"
+        assert values == [totals[key].to_bytes(8, "little") for key in some], "a range is wrong"
     return keys
 
 
@@ -77,7 +77,8 @@ def report(label, step):
 
 
 signal.signal(signal.SIGTERM, lambda *_: stopping.append(True))
-report("loaded", lambda: write_all(Write().put(key, bytes(value_bytes)) for key in names))
+client.declare(f"{name}:?", "total INT rest BYTES")
+report("loaded", lambda: write_all(Write().put_fields(key, {"total": 0, "rest": rest}) for key in names))
 report("filled", lambda: write_all(fills()))
 report("audited", audit)
 report("ranged", check_totals)
