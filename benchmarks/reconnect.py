@@ -42,8 +42,10 @@ def claim_name(name: str) -> int:
     for server in SERVERS:
         plain = socket.create_connection(("127.0.0.1", int(server.split(":")[1])), 60)
         with CONTEXT.wrap_socket(plain, server_hostname="127.0.0.1") as tls, tls.makefile("rb") as replies:
-            tls.sendall(f"AUTH {PASSWORD}\r\nWRITE FORGET {name}\r\nCLAIM {name}\r\n".encode())
-            if (said := [replies.readline() for _ in range(3)][-1]).startswith(b":"):
+            tls.sendall(f"AUTH {PASSWORD}\r\nTICKET\r\n".encode())
+            ticket = [replies.readline() for _ in range(3)][-1].decode().strip()
+            tls.sendall(f"WRITE TICKET {ticket} FORGET {name}\r\nCLAIM {name}\r\n".encode())
+            if (said := [replies.readline() for _ in range(2)][-1]).startswith(b":"):
                 return int(said[1:])
     raise ConnectionError("no voter took the claim")
 

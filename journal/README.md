@@ -135,6 +135,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [finding-nodes.md](finding-nodes.md) | Who decides which nodes exist, which to trust, and when a feed leaves one? |
 | [gateway-client.md](gateway-client.md) | How do many threads share one name and one pipeline, and how long does a read wait for a node? |
 | [fencing-client-names.md](fencing-client-names.md) | How are two clients kept from sharing one name, and how does a full table still take overwrites? |
+| [tickets.md](tickets.md) | How is a stock client that resends kept from applying a write twice? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
 | [fields-in-the-tools.md](fields-in-the-tools.md) | How do imports, exports, `changes` and an audit of old data use layouts? |
 | [export-ends.md](export-ends.md) | How does an import know that an export was cut short? |

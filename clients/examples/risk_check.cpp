@@ -1,6 +1,6 @@
 // A pre-trade risk check. It reads "ACCOUNT AMOUNT" lines, and prints APPROVE or BLOCK for each.
 // Any doubt blocks the trade. The values of limit:ACCOUNT and exposure:ACCOUNT are int64s, not text: store
-// them with `PUTINT limit:42 10000000`, or import them from a `value_int64` column.
+// them with `tidecast write PUTINT limit:42 10000000`, or import them from a `value_int64` column.
 //
 // An account that has a gross_limit:ACCOUNT is also checked against all its positions, which are the int64s
 // of position:ACCOUNT:INSTRUMENT, as position_keeper.py books them. For that, some node needs `find.patterns

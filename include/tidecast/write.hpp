@@ -95,6 +95,9 @@ class Write {
   Write& at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                       std::uint32_t bound_offset);
 
+  // Any clauses, as the words that follow WRITE in docs/reference/commands.md.
+  Write& clauses(std::span<const std::string_view> words);
+
   // Keeps the memory, so that a loop allocates nothing.
   Write& clear();
 

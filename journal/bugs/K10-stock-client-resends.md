@@ -1,42 +1,35 @@
 # K10: a stock client that resends applies a plain write twice
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
-The project's own documents.
+The project's own documents. After 0.8.0, a model that read the clients' sources found that ioredis before 5.8, iovalkey and Lettuce 6.3 escaped that release's partial fix.
 
 ## How it showed
 
-After a lost connection, several Redis clients send their unanswered commands again. A plain write is then applied twice, perhaps
-over another client's later write.
+After a lost connection, several Redis clients send their unanswered commands again. A plain write was then applied twice, perhaps over another client's later write. The real ioredis 5.7.0 put a limit that had been set to 0 back to 1,000,000.
 
 ## Cause
 
-A plain write carries no identity.
+A plain write carried no identity.
 
 ## Fix
 
-It is fixed for every client that names its library with `CLIENT SETINFO`. Unless that library is known never to resend, a write that changes anything without `ONCE` gets an error that names the remedy. A program that has turned resending off puts `+noresend` in its connections' name.
-The name carries it because clients repeat their name on each connection of a pool and after each reconnection, and would not repeat a command of ours. A resent `CLAIM` is let through, since it doubles no write.
-
-What remains is a client that names nothing, such as Debian's redis-py 4.3. It sends the same bytes as `redis-cli` or a raw connection, whose plain writes are right and must keep working. The copy comes on a new connection with the same bytes, and a program that means to write the same
-value again sends exactly that. Any rule that drops the one loses the other, which may have been acknowledged. `CLIENT SETNAME`
-does not help, since a pool's connections share a name and no command has a number. Nor does watching for a lost reply: the node's kernel may have had the reply acknowledged by a proxy or by a host whose
-program never read it, and a program that was told of the lost connection may rightly send the write again itself, and is owed a true answer. `ONCE`, the libraries and the guide's settings
-each prevent it.
+Every write that changes anything needs `ONCE` or a single-use ticket, and so does an order of `SITE`. A ticket that no longer holds gets `UNKNOWN`. The check of libraries' names, and `+noresend`, are gone. [tickets.md](../tickets.md) has the design.
 
 ## Test
 
-`test_ioredis_with_its_defaults_applies_no_write_twice` cuts the real client's connections. `newer_redis_py.py` passed with redis-py 5.3.0 and 7.4.0, over RESP2 and RESP3, with pools, pipelines, reconnections and `asyncio`. For what remains, `test_a_stock_client_that_resends_does_not_undo_a_later_write` is expected to fail.
+`test_tickets.py` has redis-py 4.3 resend alone, in a pipeline and in `MULTI`, through a pool and a proxy, and across a fail-over, a handover and a restart. `test_ioredis_with_its_defaults_applies_no_write_twice` runs that library with and without its name.
+`tickets_test.cpp` covers the ring, the seal, and each refusal. The torture sends a used ticket on each new connection.
 
 ## Cost
 
-A program that sends plain writes through such a library must number them, or change two options. The entries for valkey-py, go-redis and StackExchange.Redis were not checked against the running libraries, of which no package was at hand.
+A program that sent plain writes must take tickets or number its writes. A ticket costs about 1,100 instructions on a client thread.
 
 ## Tries and wrong guesses
 
-Refusing every write without `ONCE` would close it, but would break `redis-cli` and every documented plain write.
+0.8.0 refused plain writes only from clients that named their library. This entry then said that no rule was left to try, since a right program and a resending one send the same bytes, and `redis-cli PUT` had to keep working.
+The first half is true. The second was a choice, and `tidecast write` now does that job.
 
-**No rule that looks at the requests is left to try.** A right program and a resending one send the same bytes, so a node takes both or neither. Taking neither means refusing each plain write until its connection says `+noresend`.
-That is the rule above under another name: Debian's `redis-cli` has no option that names a connection, and every program that follows the manual of 0.7.0 would stop.
+Watching for a lost reply cannot work: a proxy's kernel may have acknowledged it. `CLIENT SETNAME` gives no identity, since a pool's connections share a name and no command has a number.

@@ -8,6 +8,7 @@ import redis.asyncio
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
+from resp_client import ticketed
 from test_clients_network import on_next_number, relay, relayed  # noqa: F401
 
 pytestmark = pytest.mark.parametrize("protocol", [2, 3])
@@ -24,7 +25,7 @@ def test_no_connection_of_a_pool_gets_a_plain_write_through(relayed, relay, prot
 
     def write(number):
         source = client.pipeline(transaction=number % 3 == 1) if number % 3 else client
-        with pytest.raises(redis.ResponseError, match="noresend"):
+        with pytest.raises(redis.ResponseError, match="ONCE or a ticket"):
             source.execute_command("PUT", "k", "v").execute()
 
     async def write_async():
@@ -35,7 +36,7 @@ def test_no_connection_of_a_pool_gets_a_plain_write_through(relayed, relay, prot
         with ThreadPoolExecutor(8) as threads:
             list(threads.map(write, range(60)))
         relay.cut()
-    with pytest.raises(redis.ResponseError, match="noresend"):
+    with pytest.raises(redis.ResponseError, match="ONCE or a ticket"):
         asyncio.run(write_async())
     assert len(relay.links) > 3 and relayed.read(0, "k")[1] is None
 
@@ -49,14 +50,14 @@ def test_a_resent_write_with_once_is_applied_once(relayed, relay, protocol):  # 
     assert relayed.read(0, "sum", after=number)[1] == (250).to_bytes(8, "little")
 
 
-def test_the_guides_settings_send_a_plain_write_once(relayed, relay, protocol):  # noqa: F811
-    client = pooled(relay, protocol=protocol, client_name="desk+noresend", retry=Retry(NoBackoff(), 0))
+def test_a_resent_write_with_a_ticket_is_applied_once(relayed, relay, protocol):  # noqa: F811
+    client = pooled(relay, protocol=protocol, **RESENDS)
     for _ in range(2):
-        before = client.execute_command("PUT", "k", "v")
+        before = client.execute_command(*ticketed(client, "PUT", "k", "v"))
         on_next_number(relay, lambda link, _: link.cut())
-        with pytest.raises(redis.ConnectionError):
-            client.execute_command("PUT", "k", "v")
-        assert client.execute_command("PUT", "k", "v") == before + 2
+        with pytest.raises(redis.ResponseError, match="^UNKNOWN"):
+            client.execute_command(*ticketed(client, "PUT", "k", "v"))
+        assert client.execute_command(*ticketed(client, "PUT", "k", "v")) == before + 2
 
 
 def test_an_integer_is_whole_or_an_error(relayed, relay, protocol):  # noqa: F811

@@ -25,6 +25,11 @@ def int64(*numbers):
     return struct.pack(f"<{len(numbers)}q", *numbers)
 
 
+def ticketed(stock, *clauses):
+    """The words of a write under a new ticket, which a redis-py client asks for."""
+    return "WRITE", "TICKET", stock.execute_command("TICKET"), *clauses
+
+
 def _verb(word):
     if isinstance(word, bytes):
         word = word[:16].decode("latin-1")
@@ -38,6 +43,10 @@ def _plain_clauses(words):
         return words
     is_plain = verb == "WRITE" and len(words) > 1 and _verb(words[1]) not in ("ONCE", "TICKET")
     return words[1:] if is_plain and any(_verb(word) in _CLAUSES for word in words) else None
+
+
+def _is_order(words):
+    return len(words) in (2, 3) and words[0] == "SITE" and words[1] != "ASK"
 
 
 class Client:
@@ -101,8 +110,8 @@ class Client:
     def with_tickets(self, commands):
         """The commands as send_all() sends them."""
         if not self._in_multi:  # Where TICKET is not allowed.
-            self.take_tickets(sum(bool(_plain_clauses(words)) or words[:1] == ("MULTI",)
-                                  for words in map(tuple, commands)))
+            self.take_tickets(sum(1 for words in commands if words and (
+                _plain_clauses(words) or _is_order(words) or _verb(words[0]) == "MULTI")))
         return [self._with_ticket(words) for words in commands]
 
     def _with_ticket(self, words):
@@ -114,6 +123,8 @@ class Client:
         elif self._tickets and not self._has_identity and (clauses := _plain_clauses(words)):
             self._has_identity = self._in_multi
             return "WRITE", "TICKET", self._tickets.popleft(), *clauses
+        elif self._tickets and _is_order(words):
+            return *words, "TICKET", self._tickets.popleft()
         return words
 
     def receive(self):
@@ -184,6 +195,11 @@ class Client:
     def once(self, name, request):
         """The words that begin that request. It asks the primary for the claim."""
         return "WRITE", "ONCE", name, request, "CLAIM", self.claim_of(name)
+
+    def ticket(self):
+        """The words that begin a write under a new ticket, as text, for any connection to this node."""
+        self.take_tickets()
+        return "WRITE", "TICKET", self._tickets.popleft().decode()
 
     def info(self):
         """INFO as a dict, with whole numbers as int."""

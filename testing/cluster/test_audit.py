@@ -9,6 +9,7 @@ import pytest
 import redis
 
 from harness import eventually, tidecast
+from resp_client import ticketed
 from test_secured_commands import lab, login  # noqa: F401 (fixtures)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixtures)
 
@@ -39,7 +40,7 @@ def connect(lab, files):  # noqa: F811
 
 def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
     desk, gateway, branch = map(connect, ["desk", "gateway", "branch"])
-    desk.execute_command("WRITE PUTINT limit:7 100 PUT acct:7:a x PUT acct:8:a y")
+    desk.execute_command(*ticketed(desk, *"PUTINT limit:7 100 PUT acct:7:a x PUT acct:8:a y".split()))
     claim = gateway.execute_command("CLAIM g")
     assert gateway.execute_command(f"WRITE ONCE g 1 CLAIM {claim} DEFAULTINT exposure:7 0 ADD exposure:7 0 5 "
                                    "ATLEAST limit:7 0 5")
@@ -62,20 +63,22 @@ def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
 
 def test_every_write_names_its_user(connect, login):  # noqa: F811
     def send(user, count):
-        pipeline = connect(user).pipeline(transaction=False)
+        pipeline = (client := connect(user)).pipeline(transaction=False)
         for number in range(count):
             # The first write of a batch may fail, and a large one starts a batch of its own.
-            pipeline.execute_command(f"WRITE ATMOST missing 0 0 PUT order:{user} x")
-            pipeline.execute_command("PUT", f"order:{user}", "x" * (70_000 if number % 100 == 0 else number))
+            pipeline.execute_command(*ticketed(client, "ATMOST", "missing", 0, 0, "PUT", f"order:{user}", 1))
+            value = "x" * (70_000 if number % 100 == 0 else number)
+            pipeline.execute_command(*ticketed(client, "PUT", f"order:{user}", value))
         pipeline.execute(raise_on_error=False)
 
     senders = [threading.Thread(target=send, args=(user, 1000)) for user in ("desk", "gateway", "ops")]
     for action in (threading.Thread.start, threading.Thread.join):
         for sender in senders:
             action(sender)
-    switching = connect("desk").pipeline(transaction=False)
-    for command in ["PUT order:desk y", f"AUTH ops {SECRETS['ops']}", "PUT order:ops y"]:
-        switching.execute_command(command)
+    switching = (desk := connect("desk")).pipeline(transaction=False)
+    for command in [ticketed(desk, "PUT", "order:desk", "y"), ("AUTH", "ops", SECRETS["ops"]),
+                    ticketed(desk, "PUT", "order:ops", "y")]:
+        switching.execute_command(*command)
     switching.execute()
     lines = tidecast("changes", "--from", 1, "--json", *login("ops")).stdout.splitlines()
     assert len(lines) == 3002
@@ -96,7 +99,8 @@ def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811
 
 
 def test_so_is_each_command_that_the_guide_reserves_for_an_admin(lab, connect):  # noqa: F811
-    arguments = {"HANDOVER": "0", "STOPLOCK": "7 3", "CAPACITY": "1", "RETIRE": "4", "SITE": "SWITCH",
+    arguments = {"HANDOVER": "0", "STOPLOCK": "7 3", "CAPACITY": "1", "RETIRE": "4",
+                 "SITE": f"SWITCH TICKET {connect('ops').execute_command('TICKET').decode()}",
                  "ONCENAMES": "", "SNAPSHOT": "NONSENSE", "CHANGES": "NEXT RAW"}
     guide = (Path(__file__).parents[2] / "docs/guide/security.md").read_text()
     row, = re.findall(r"(?m)^\| `admin` \|(.*)", guide)
@@ -119,8 +123,8 @@ def test_each_user_s_first_raw_changes_are_logged_wherever_they_start(lab, conne
 def test_a_reader_exports_a_prefix_at_one_number_while_it_changes(connect, login):  # noqa: F811
     desk = connect("desk")
     for start in range(0, 20_000, 1000):
-        desk.execute_command("WRITE", *(word for key in range(start, start + 1000)
-                                        for word in ("PUT", f"acct:8:{key}", "x" * 500)))
+        desk.execute_command(*ticketed(desk), *(word for key in range(start, start + 1000)
+                                                for word in ("PUT", f"acct:8:{key}", "x" * 500)))
     stopping = threading.Event()
 
     def count_up():
@@ -128,7 +132,7 @@ def test_a_reader_exports_a_prefix_at_one_number_while_it_changes(connect, login
         for count in range(1, 10**6):
             clauses = [("PUT", f"acct:7:{key}", f"{count:0200}") for key in range(30)]
             clauses += [("PUT", f"acct:7:at{count}", f"{count:0200}"), ("REMOVE", f"acct:7:at{count - 1}")]
-            desk.execute_command("WRITE", *(word for clause in clauses for word in clause))
+            desk.execute_command(*ticketed(desk), *(word for clause in clauses for word in clause))
             if stopping.is_set():
                 return
 

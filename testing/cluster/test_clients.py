@@ -301,6 +301,7 @@ def test_stock_node_clients_with_their_defaults(lab, node_folder, library):
     assert (result.stdout, result.stderr) == ("ok\n", "")
 
 
-def test_ioredis_with_its_defaults_applies_no_write_twice(lab, node_folder):
-    result = run("node", node_folder / "resending.js", lab.node(0)["port"])
+@pytest.mark.parametrize("naming", ["named", "nameless"])
+def test_ioredis_with_its_defaults_applies_no_write_twice(lab, node_folder, naming):
+    result = run("node", node_folder / "resending.js", lab.node(0)["port"], naming)
     assert (result.stdout, result.stderr) == ("ok\n", "")

@@ -8,9 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-import redis
 
-from harness import eventually, open_bug
+from harness import eventually
 from relay import Relay
 from sums import forged, untagged
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write
@@ -261,20 +260,6 @@ def test_a_primary_that_stays_slow_gets_longer_each_time(relayed, relay):
     client.last_request()
     relay.on_reply = lambda link, data: time.sleep(0.7 * data.startswith(b":")) or data
     assert client.write(Write())
-
-
-def test_a_stock_client_that_resends_does_not_undo_a_later_write(relayed, relay):
-    def overtake(link, _):
-        relayed.client().call("PUT", "k", "later")
-        link.cut()
-
-    host, port = relay.address.split(":")
-    resends = {"retry": redis.retry.Retry(redis.backoff.NoBackoff(), 1),
-               "retry_on_error": [redis.ConnectionError]}  # As several clients do by default.
-    on_next_number(relay, overtake)
-    redis.Redis(host, int(port), **resends).execute_command("PUT", "k", "earlier")
-    with open_bug("K10"):
-        assert relayed.read(0, "k")[1] == b"later"
 
 
 def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):

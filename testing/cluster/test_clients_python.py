@@ -125,9 +125,13 @@ def test_bad_addresses_fail_at_once(servers):
 def test_a_failed_guard_fails_a_whole_stock_transaction(lab):
     stock = redis.Redis("127.0.0.1", lab.node(0)["port"])
     stock.execute_command("PATIENCE", 10_000_000)
-    number, same = stock.pipeline().execute_command("PUT", "a", 1).execute_command("PUT", "b", 2).execute()
+
+    def begin(*clauses):
+        return stock.pipeline().execute_command("WRITE", "TICKET", stock.execute_command("TICKET"), *clauses)
+
+    number, same = begin("PUT", "a", 1).execute_command("PUT", "b", 2).execute()
     with pytest.raises(redis.ResponseError, match="GUARD 1 exists"):
-        stock.pipeline().execute_command("PUT", "a", 3).execute_command("WRITE", "ABSENT", "b").execute()
+        begin("PUT", "a", 3).execute_command("WRITE", "ABSENT", "b").execute()
     assert stock.execute_command("READ", "a", "b", "c") == [number, b"1", b"2", None] and same == number
 
 

@@ -5,7 +5,7 @@ import pytest
 import redis
 
 from harness import eventually
-from resp_client import ReplyError, encode, int64
+from resp_client import ReplyError, encode, int64, ticketed
 
 
 def refusal(client, *words):
@@ -117,12 +117,14 @@ def test_a_snapshot_ends_with_ok(lab):
 
 
 def test_redis_cli(lab):
-    primary = lab.primary()
-    number = int(run_tool("redis-cli", lab, primary, "PUT", "k", "v"))
+    primary, client = lab.primary(), lab.client()
+    assert "tidecast write" in run_tool("redis-cli", lab, primary, "PUT", "k", "v")
+    ticket = run_tool("redis-cli", lab, primary, "TICKET").strip()
+    number = int(run_tool("redis-cli", lab, primary, "WRITE", "TICKET", ticket, "PUT", "k", "v"))
     for protocol in ("-2", "-3"):
         script = b"PATIENCE 10000000\nREADAFTER %d k\n" % number
         assert run_tool("redis-cli", lab, 6, protocol, stdin=script).split() == ["OK", str(number), "v"]
-    load = b"".join(encode("PUT", i, i) for i in range(50_000))
+    load = b"".join(encode(*client.ticket(), "PUT", i, i) for i in range(50_000))
     assert "errors: 0, replies: 50000" in run_tool("redis-cli", lab, primary, "--pipe", stdin=load)
     assert lab.info(primary)["keys"] == 50_001
 
@@ -130,11 +132,13 @@ def test_redis_cli(lab):
 def test_redis_benchmark(start_lab):
     lab = start_lab(4, settings={"clients.patience": "10s", "clients.threads": 2})
     primary = lab.primary()
-    for command in [("-t", "ping"), ("PUT", "k:__rand_int__", "v"), ("READ", "k:__rand_int__")]:
+    # It can only repeat one write, which is applied once.
+    write = (*lab.client().once("desk", 1), "PUT", "k", "v")
+    for command in [("-t", "ping"), write, ("READ", "k:__rand_int__")]:
         output = run_tool("redis-benchmark", lab, primary, "-q", "-n", 16_000, "-P", 16, "-r", 50, *command)
         assert "requests per second" in output
     info = lab.info(primary)
-    assert info["keys"] == 50 and info["reads_served"] >= 16_000
+    assert info["keys"] == 1 and info["applied_seq"] == 2 and info["reads_served"] >= 16_000
 
 
 def test_redis_py_with_its_default_transactions(lab):
@@ -148,10 +152,10 @@ def test_redis_py_with_its_default_transactions(lab):
                 pipeline.execute_command(*command)
             return pipeline.execute()
 
-        number, same = transaction(("PUT", "a", 1), ("PUT", "b", 2))
+        number, same = transaction(ticketed(client, "PUT", "a", 1), ("PUT", "b", 2))
         assert number == same
         with pytest.raises(redis.ResponseError, match="GUARD 1 exists"):
-            transaction(("PUT", "a", 3), ("WRITE", "ABSENT", "b"))
+            transaction(ticketed(client, "PUT", "a", 3), ("WRITE", "ABSENT", "b"))
         with pytest.raises(redis.ResponseError, match="use PUT"):
-            transaction(("PUT", "a", 4), ("SET", "b", 4))
+            transaction(ticketed(client, "PUT", "a", 4), ("SET", "b", 4))
         assert transaction(("READ", "a"), ("READ", "b")) == [[number, b"1"], [number, b"2"]]

@@ -15,12 +15,12 @@ from tidecast import Client, Reader, Write
 
 def test_integers_are_typed_and_shown_as_numbers(lab):
     script = b"""PATIENCE 10000000
-        PUTINT limit 10000000
-        PUT record 0123456789
-        PATCHINT record 2 -7
+        WRITE TICKET %s PUTINT limit 10000000
+        WRITE TICKET %s PUT record 0123456789
+        WRITE TICKET %s PATCHINT record 2 -7
         CLAIM desk
         WRITE ONCE desk 1 CLAIM 4 DEFAULTINT used 0 ADD used 0 250 ATMOST used 0 1000 EQUALS record 0 01
-        READINT limit 0 used 0 record 2 none 0\n"""
+        READINT limit 0 used 0 record 2 none 0\n""" % tuple(lab.client(0).call("TICKET", 3))
     assert run_tool("redis-cli", lab, 0, stdin=script).split() == "OK 1 2 3 4 5 5 10000000 250 -7".split()
     assert lab.read(5, "limit", "record", after=4)[1:] == [int64(10_000_000), b"01" + int64(-7)]
 

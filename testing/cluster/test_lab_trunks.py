@@ -105,10 +105,11 @@ def test_labs_on_three_machines_form_one_cluster(start_labs):
         ends = (first, "trunk1"), (middle, "trunk2"), (middle, "trunk1"), (last, "trunk2")
         return [machine.bytes_sent(trunk) for machine, trunk in ends]
 
+    tickets = first.call(0, "TICKET", 20)
     before = bytes_sent()
     value = "x" * 100_000
     # With one program, since heartbeats and confirmations count too, and in 15 s would pass for a copy.
-    writes = "".join(f"PUT {number} {value}\n" for number in range(20))
+    writes = "".join(f"WRITE TICKET {ticket} PUT {number} {value}\n" for number, ticket in enumerate(tickets))
     port = first.lab.node(0)["port"]
     sequence = run(*first.enter, "redis-cli", "-p", port, input=writes).stdout.split()[-1]
     eventually(lambda: last.call(6, "READAFTER", sequence, 19) == [sequence, value])

@@ -41,7 +41,7 @@ def test_only_the_node_s_user_writes_and_only_the_table_s_group_reads(start_lab)
 def test_a_client_that_has_closed_is_not_taken_for_root(start_lab):
     lab = start_lab(4, settings={"timers.election": "5s"})
     port = lab.node(0)["port"]
-    request = b"*3\r\n$3\r\nPUT\r\n$1\r\nk\r\n$1\r\nv\r\n"
+    request = " ".join([*lab.client(0).ticket(), "PUT k v\r\n"]).encode()
     script = f"import socket; socket.create_connection(('127.0.0.1', {port})).sendall({request!r})"
     lab.run("pause", 0)
     subprocess.run([*as_user(NOBODY), sys.executable, "-c", script], check=True, cwd="/")

@@ -27,7 +27,8 @@ def test_redis_cli_reads_a_write_back_on_64_replicas(start_lab, link):
         return cluster.total("log_catchups"), cluster.total("snapshot_catchups")
 
     before = transfers()  # On a busy machine, a replica may have started from a snapshot.
-    number, = redis_cli(cluster.port(0), "PUT", "limit:42", "1000")
+    ticket, = redis_cli(cluster.port(0), "TICKET")
+    number, = redis_cli(cluster.port(0), "WRITE", "TICKET", ticket, "PUT", "limit:42", "1000")
     for node in cluster.nodes:
         assert redis_cli(cluster.port(node), "READAFTER", number, "limit:42") == [number, "1000"]
         assert redis_cli(cluster.port(node), "READ", "limit:42") == [number, "1000"]

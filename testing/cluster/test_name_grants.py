@@ -2,6 +2,7 @@
 import pytest
 import redis
 
+from resp_client import ticketed
 from test_audit import connect  # noqa: F401 (fixture)
 from test_secured_commands import lab  # noqa: F401 (fixture)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixture)
@@ -46,11 +47,12 @@ def test_a_limited_user_has_only_the_names_granted(connect):  # noqa: F811
         claim = call(f"CLAIM {name}")
         assert call(f"WRITE ONCE {name} 1 CLAIM {claim} PUT exposure:1 x") == call(f"RECEIPT {name} 1")
         assert call(f"LASTONCE {name}") == 1
-        assert call(f"RELEASE {name} {claim}") < call(f"WRITE FORGET {name}")
+        assert call(f"RELEASE {name} {claim}") < call("WRITE", "TICKET", call("TICKET"), "FORGET", name)
 
 
 def test_a_bound_needs_the_right_to_read_it(connect):  # noqa: F811
-    connect("desk").execute_command("WRITE PUTINT limit:7 1 PUTINT limit:8 1 PUTINT exposure:7 1")
+    desk = connect("desk")
+    desk.execute_command(*ticketed(desk, *"PUTINT limit:7 1 PUTINT limit:8 1 PUTINT exposure:7 1".split()))
     blind = connect("blind")
     for verb in ("ATMOSTKEY", "ATLEASTKEY"):
         assert blind.execute_command(f"WRITE {verb} exposure:7 0 limit:7 0")

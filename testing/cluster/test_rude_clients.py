@@ -46,17 +46,17 @@ def target(start_lab):
         yield Target(start_lab(5, settings={"clients.buffer_memory": "16MiB"}), stack)
 
 
-def send_until_blocked(connection, data, most):
+def send_until_blocked(connection, make_data, most):
     connection.settimeout(1)
     with pytest.raises(TimeoutError):
-        for _ in range(most // len(data)):
+        while (most := most - len(data := make_data())) >= 0:
             connection.sendall(data)
 
 
 def test_ten_thousand_connections_each_write_and_wait(target):
     crowd = [target.connect() for _ in range(10_000)]
     for index, connection in enumerate(crowd):
-        connection.sendall(encode("PUT", index, "v"))
+        connection.sendall(encode(*target.honest.ticket(), "PUT", index, "v"))
     assert len({connection.recv(100) for connection in crowd}) == len(crowd)
     for connection in crowd:
         connection.sendall(b"PATIENCE 60000000\r\nREADAFTER 999999999999 k\r\n")
@@ -69,7 +69,7 @@ def test_clients_that_never_read_are_held_back(target):
     before = target.memory()
     for _ in range(200):
         target.connect().sendall(encode("READ", "large") * 1000)  # Each asks for 250 MiB.
-    send_until_blocked(target.connect(), encode("READ", "large") * 1000, most=1 << 30)
+    send_until_blocked(target.connect(), lambda: encode("READ", "large") * 1000, most=1 << 30)
     target.check_health()
     assert target.memory() - before < 128 << 20
 
@@ -126,13 +126,16 @@ def test_a_pause_of_the_node_is_not_held_against_its_readers(target):
 
 
 def test_a_writer_that_never_reads_is_held_back(target):
-    send_until_blocked(target.connect(), encode("PUT", "k", "v") * 1000, most=1 << 30)
+    def writes():
+        return b"".join(b"WRITE TICKET %s PUT k v\r\n" % each for each in target.honest.call("TICKET", 1000))
+
+    send_until_blocked(target.connect(), writes, most=1 << 30)
     target.check_health()
 
 
 def test_unfinished_requests_cannot_keep_the_memory(target):
     for _ in range(160):
-        target.connect().sendall(encode("PUT", "k", VALUE)[:70_000])
+        target.connect().sendall(encode(*target.honest.ticket(), "PUT", "k", VALUE)[:70_000])
     target.check_health()
     eventually(lambda: target.honest.info()["connections_evicted"] > 0)
     target.check_health(VALUE)
@@ -142,7 +145,7 @@ def test_unfinished_requests_cannot_keep_the_memory(target):
 def test_a_byte_at_a_time(target):
     slow = target.connect()
     slow.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    for byte in encode("PUT", "slow", "value"):
+    for byte in encode(*target.honest.ticket(), "PUT", "slow", "value"):
         assert target.honest.call("READ", "slow")[1] is None
         slow.sendall(bytes([byte]))
     assert slow.recv(100).startswith(b":")

@@ -14,7 +14,7 @@ import pytest
 import redis
 
 from harness import eventually, run, tidecast
-from resp_client import encode
+from resp_client import encode, ticketed
 from test_bindings import WITH_LIBRARY
 from test_clients_network import Client
 
@@ -62,10 +62,12 @@ def test_each_role_gets_only_its_commands_and_no_secret_is_logged(lab, connect):
         connect("ops", SECRETS["desk"]).ping()
 
     reader, writer, admin = connect(password=SECRETS["default"]), connect("desk"), connect("ops")
-    number = writer.execute_command("PUT", "k", "v")
+    number = writer.execute_command(*ticketed(writer, "PUT", "k", "v"))
     reader.execute_command("PATIENCE", 10_000_000)
     assert reader.execute_command("READAFTER", number, "k") == [number, b"v"]
-    for client, command in [(reader, "PUT k w"), (writer, "HANDOVER"), (writer, "SNAPSHOT")]:
+    for client, command in [(reader, "PUT k w"), (reader, "TICKET"), (writer, "HANDOVER"),
+                            (reader, f"WRITE TICKET {writer.execute_command('TICKET').decode()} PUT k w"),
+                            (writer, "SNAPSHOT")]:
         with pytest.raises(redis.exceptions.NoPermissionError):
             client.execute_command(command)
     assert admin.info()["auth_failures"] == 1
@@ -79,7 +81,7 @@ def test_large_pipelines_cross_tls_intact(lab, connect):
     values = [bytes([index]) * (200_000 + index) for index in range(30)]
     pipeline = client.pipeline(transaction=False)
     for index, value in enumerate(values):
-        pipeline.execute_command("PUT", index, value)
+        pipeline.execute_command(*ticketed(client, "PUT", index, value))
     for _ in range(5):
         pipeline.execute_command("READ", *range(len(values)))
     replies = pipeline.execute()
@@ -87,9 +89,9 @@ def test_large_pipelines_cross_tls_intact(lab, connect):
     assert lab.read(5, 29, after=replies[29])[1] == values[29]
 
 
-def test_redis_cli_logs_in_over_tls(port, files):
+def test_redis_cli_logs_in_over_tls(port, files, connect):
     command = ["redis-cli", "-3", "-p", str(port), "--tls", "--cacert", files["tls_certificate"],
-               "--user", "desk", "PUT", "k", "v"]
+               "--user", "desk", *ticketed(connect("desk"), "PUT", "k", "v")]
     environment = {"REDISCLI_AUTH": SECRETS["desk"], "PATH": "/usr/bin"}
     assert int(subprocess.run(command, env=environment, capture_output=True, check=True).stdout) > 0
 

@@ -5,7 +5,7 @@ import pytest
 import redis
 
 from harness import eventually, open_bug
-from resp_client import ReplyError
+from resp_client import ReplyError, ticketed
 
 
 def client_id(pool):
@@ -19,21 +19,21 @@ def test_a_stock_pool_writes_again_once_its_node_is_primary(lab):
     never = redis.retry.Retry(redis.backoff.NoBackoff(), 0)
     pool = redis.Redis("127.0.0.1", lab.node(1)["port"], retry=never)
     with pytest.raises(redis.ResponseError, match="NOTPRIMARY"):
-        pool.execute_command("PUT", "k", "refused")
+        pool.execute_command(*ticketed(pool, "PUT", "k", "refused"))
     refused = pool.client_id()
     eventually(lambda: lab.client().call("HANDOVER", 1) == 1)
     eventually(lambda: lab.client(1).call("PUT", "other", "v"))
     with pytest.raises(redis.ResponseError, match="NOTPRIMARY"):
-        pool.execute_command("PUT", "k", "refused")
+        pool.execute_command(*ticketed(pool, "PUT", "k", "refused"))
     assert eventually(lambda: client_id(pool)) != refused
-    assert lab.read(5, "k", after=pool.execute_command("PUT", "k", "taken"))[1] == b"taken"
+    assert lab.read(5, "k", after=pool.execute_command(*ticketed(pool, "PUT", "k", "taken")))[1] == b"taken"
 
 
 def test_a_client_that_decodes_values_as_text_gets_no_wrong_integer(lab):
     """One that does not name its library, as Debian's redis-py does not."""
     stock = redis.Redis("127.0.0.1", lab.node(0)["port"], decode_responses=True, encoding_errors="replace")
     stock.execute_command("PATIENCE", 10_000_000)
-    stock.execute_command("PUTINT", "exposure", 250)
+    stock.execute_command(*ticketed(stock, "PUTINT", "exposure", 250))
     with open_bug("K297"):
         assert int.from_bytes(stock.execute_command("READ", "exposure")[1].encode()[:8], "little") == 250
 
@@ -60,8 +60,6 @@ def test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them(start_
     client.call("CLIENT", "SETNAME", "desk+bytes")
     for words in reads:
         read_all(words)
-    with pytest.raises(ReplyError, match=r"\+noresend"):
-        client.call("WRITE", "FORGET", "desk")
 
 
 def test_an_integer_is_read_from_state_no_older_than_a_number(lab):
@@ -103,6 +101,7 @@ def test_a_library_may_name_itself_before_its_login(start_lab, tmp_path):
     lab = start_lab(4, settings={"clients.passwords_file": passwords})
     with socket.create_connection(("127.0.0.1", lab.node(lab.primary())["port"]), timeout=60) as link:
         link.sendall(f"CLIENT SETINFO lib-name node-redis\nCLIENT ID\nAUTH desk {password}\n"
-                     "PATIENCE 3000000\nPUTINT n 250\nREAD n\nQUIT\n".encode())
+                     "PATIENCE 3000000\nCLAIM desk\nWRITE ONCE desk 1 CLAIM 1 PUTINT n 250\n"
+                     "READ n\nQUIT\n".encode())
         named, refused, *_, read, _ = link.makefile("rb").read().splitlines()
     assert named == b"+OK" and refused.startswith(b"-NOAUTH") and b"+bytes" in read

@@ -12,7 +12,7 @@ ROOT = Path(__file__).parents[2]
 
 def test_the_readmes_write_stops_approving_once_the_limit_is_lowered(lab):
     limit, reserve = (line.split() for line in re.findall(
-        r"redis-cli -p 7400 ((?:PUTINT|WRITE) .*)", (ROOT / "README.md").read_text()))
+        r"7400 ((?:PUTINT|WRITE) .*)", (ROOT / "README.md").read_text()))
     client = lab.client()
     client.call(*limit)
     reserve[reserve.index("$claim")] = client.call("CLAIM", reserve[2])

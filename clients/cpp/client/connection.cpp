@@ -94,8 +94,8 @@ void Connection::wait(int bell, Duration most) const {
   await_events(fd(), has_output() ? POLLIN | POLLOUT : POLLIN, most, bell);
 }
 
-const Reply& Connection::call(Words command) {
-  queue(command);
+const Reply& Connection::call_words(std::span<const std::string_view> command) {
+  queue_words(command);
   const Instant asked = Clock::now();
   const Reply& reply = receive();
   round_trip_ = std::min(round_trip_, Clock::now() - asked);

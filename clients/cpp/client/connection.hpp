@@ -97,7 +97,8 @@ class Connection {
   // Until the socket has bytes or takes what is queued, the descriptor `bell` is readable, or `most` passes.
   void wait(int bell, Duration most) const;
   // Queues, then receives. Throws Rejected for an error reply.
-  const Reply& call(Words command);
+  const Reply& call(Words command) { return call_words(command); }
+  const Reply& call_words(std::span<const std::string_view> command);
 
   Fields info();
   // For a reply to an INFO that the caller has queued.

@@ -147,6 +147,11 @@ Write& Write::unchanged(std::string_view key, SequenceNumber sequence) {
 
 Write& Write::absent(std::string_view key) { return clause("ABSENT", key); }
 
+Write& Write::clauses(std::span<const std::string_view> words) {
+  for (const std::string_view word : words) clause(word);
+  return *this;
+}
+
 Write& Write::clear() {
   size_ = words_ = 0;
   return *this;

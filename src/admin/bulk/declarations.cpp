@@ -77,10 +77,10 @@ LayoutsAt read_layouts(client::Connection& primary) {
   return {*layouts::decode(reply.items.at(1)), {reply.number_at(0)}};
 }
 
-Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words) {
-  constexpr Duration kForAPrimary = 30s, kForTwoScans = 10min;
+Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words, Duration for_a_primary) {
+  constexpr Duration kForTwoScans = 10min;
   words.insert(words.begin(), "LAYOUT");
-  return ask_primary(cluster, Clock::now() + kForAPrimary, [&](client::Connection& primary) {
+  return ask_primary(cluster, Clock::now() + for_a_primary, [&](client::Connection& primary) {
     primary.set_timeout(kForTwoScans);
     primary.queue_words(std::vector<std::string_view>(words.begin(), words.end()));
     const client::Reply& reply =

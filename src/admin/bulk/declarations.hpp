@@ -32,6 +32,6 @@ struct LayoutsAt {
 LayoutsAt read_layouts(client::Connection& primary);
 
 // Sends LAYOUT with these words, again after a fail-over. Returns a number at which it holds.
-Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words);
+Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words, Duration for_a_primary = 30s);
 
 }  // namespace tidecast::bulk

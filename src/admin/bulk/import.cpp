@@ -9,7 +9,6 @@
 #include "bulk/marker.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
-#include "client/choice.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::bulk {
@@ -28,34 +27,6 @@ using Begun = Marker::Begun;
 
 std::string id_of(std::uint32_t run) { return fmt::format("{:08x}", run); }
 std::string name_of(std::uint32_t run) { return "import-" + id_of(run); }
-
-// Bound to the book of most servers, and knowing its voters. By the time that a large file has been read,
-// those named may all be gone, and a drill may answer for one that was silent.
-client::Cluster find_cluster(const ImportOptions& options) {
-  for (const Instant deadline = Clock::now() + kTimeout;; std::this_thread::sleep_for(10ms)) {
-    const client::Choice choice = client::choose_server(options.servers, options.access);
-    std::vector<std::string> servers = options.servers;
-    for (const std::string& stranger : choice.strangers) std::erase(servers, stranger);
-    client::Cluster cluster(servers, options.access, 1s, client::Cluster::Site::live);
-    const client::Connection primary = cluster.connect_to_primary(deadline);
-    if (!primary.cluster_id().empty() && primary.identity().site.book == choice.identity.site.book) {
-      cluster.bind(primary);
-      return cluster;
-    }
-    if (Clock::now() > deadline) fail("found no primary of the cluster that {} is of", choice.server);
-  }
-}
-
-Client client_for(const client::Cluster& cluster, const ImportOptions& options, std::uint32_t run) {
-  return Client({.servers = cluster.servers(),
-                 .name = name_of(run),
-                 .user = options.access.user,
-                 .password = options.access.password,
-                 .tls_ca = options.access.tls_ca,
-                 .timeout = kTimeout,
-                 .patience = 100ms},
-                cluster.roster());
-}
 
 void require_applied(const Outcome& outcome) {
   if (outcome.reason == "dropped")
@@ -97,7 +68,7 @@ class Importer {
     if (earlier) earlier_run_ = earlier->run;
     marker_.begun = resumes ? earlier->begun : options_.restart ? Begun::with_restart : Begun::plainly;
     marker_.run = unpredictable<std::uint32_t>();
-    client_ = client_for(nodes_, options_, marker_.run);
+    client_ = client_for(nodes_, options_.access, name_of(marker_.run), kTimeout);
     declare_layouts();
     finish_from(first);
 
@@ -333,7 +304,7 @@ class Importer {
     write_.clear().equals(Marker::kKey, Marker::kRunOffset, id_of(marker_.run));
     if (std::exchange(has_begun_, true)) return;
     settle(0);
-    if (earlier_run_) client_for(nodes_, options_, *earlier_run_).forget();
+    if (earlier_run_) client_for(nodes_, options_.access, name_of(*earlier_run_), kTimeout).forget();
   }
 
   void settle(std::size_t most_pending) {
@@ -342,12 +313,13 @@ class Importer {
 
   RowReader& reader_;
   const ImportOptions& options_;
-  const client::Cluster nodes_ = find_cluster(options_);
+  const client::Cluster nodes_ = find_cluster(options_.servers, options_.access, kTimeout);
   ClusterId cluster_;
   Marker marker_;  // Counts the rows in `write_` too.
   std::optional<std::uint32_t> earlier_run_;
   bool has_begun_ = false;
-  Client client_ = client_for(nodes_, options_, 0);  // It only reads until the run has its id.
+  // It only reads until the run has its id.
+  Client client_ = client_for(nodes_, options_.access, name_of(0), kTimeout);
   Write write_;
   std::vector<NamedValue> fields_;
   std::size_t declared_ = 0;  // Of the reader's layouts.
@@ -357,7 +329,7 @@ class Importer {
 }  // namespace
 
 ReadOptions with_rules_of(const ImportOptions& cluster, ReadOptions options) {
-  client::Cluster nodes = find_cluster(cluster);
+  client::Cluster nodes = find_cluster(cluster.servers, cluster.access, kTimeout);
   return ask_primary(nodes, Clock::now() + kTimeout, [&](client::Connection& primary) {
     options.grants.clear();
     for (const auto& grant : primary.call({"CLIENT", "WRITABLE"}).items)

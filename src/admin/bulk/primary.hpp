@@ -1,10 +1,19 @@
 #pragma once
 
 #include <thread>
+#include <tidecast/client.hpp>
 
 #include "client/cluster.hpp"
 
 namespace tidecast::bulk {
+
+// Bound to the book of most servers, and knowing its voters. Later on, those named may all be gone, and a
+// drill may answer for one that was silent.
+client::Cluster find_cluster(const std::vector<std::string>& named, const client::Access& access,
+                             Duration timeout);
+// It stays with that cluster.
+Client client_for(const client::Cluster& cluster, const client::Access& access, const std::string& name,
+                  Duration timeout);
 
 // Calls `question` with a connection to the primary, and again if it throws what a fail-over may cure.
 auto ask_primary(client::Cluster& cluster, Instant deadline, auto question) {

@@ -64,7 +64,11 @@ class Site {
   // It is never sent again, since a second switch could undo the first.
   void order(client::Connection::Words words) try {
     info();
-    primary_.value().call(words);
+    client::Connection& primary = primary_.value();
+    const std::string ticket(primary.call({"TICKET"}).text);
+    std::vector<std::string_view> command(words);
+    command.insert(command.end(), {"TICKET", ticket});
+    primary.call_words(command);
   } catch (const client::ConnectionLost& loss) {
     fail("{}. `tidecast site status` shows whether the command took effect", loss.what());
   } catch (const client::Rejected& refusal) {

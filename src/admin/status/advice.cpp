@@ -199,7 +199,8 @@ std::vector<std::string> warnings(const Survey& survey) {
   if (survey.is_importing) {
     found.emplace_back(
         "An import is unfinished, so missing keys are refused. If it has stopped, run it again to resume. "
-        "REMOVE tidecast:import abandons it, and the keys that it has not loaded then pass for absent.");
+        "`tidecast write REMOVE tidecast:import` abandons it, and the keys that it has not loaded then pass "
+        "for absent.");
   }
   add_nodes_warnings(survey, found);
   warn_of_dead_networks(survey, found);

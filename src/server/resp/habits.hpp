@@ -16,8 +16,7 @@ struct Habits {
   static Habits of_library(std::string_view name);
   Habits unless_disowned_in(std::string_view connection_name) const;
 
-  // Each throws an Error for the client if a habit could do harm. `request` has no ONCE.
-  void check_plain_write(Bytes request) const;
+  // Each throws an Error for the client if a habit could do harm.
   void check_reply(std::string_view bytes) const;
   void check_reply(std::span<const std::optional<std::string_view>> values) const {
     if (decodes) [[unlikely]] {
@@ -25,7 +24,6 @@ struct Habits {
     }
   }
 
-  bool resends = false;  // It sends its unanswered commands again after a lost connection.
   bool decodes = false;  // It takes replies for UTF-8, and replaces the bytes that are not.
 };
 

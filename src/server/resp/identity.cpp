@@ -19,14 +19,18 @@ Words Session::spend_ticket(Words clauses) {
   if (!is(clauses[0], "TICKET")) return clauses;
   if (clauses.size() < 3)
     fail("ERR wrong number of arguments: the command is WRITE TICKET ticket clause ...");
+  spend_ticket(clauses[1]);
+  return clauses.subspan(2);
+}
+
+void Session::spend_ticket(std::string_view ticket) {
   // A request that had to wait is offered again.
-  if (!has_spent_ticket_ && !context_.tickets.spend(clauses[1])) {
+  if (!has_spent_ticket_ && !context_.tickets.spend(ticket)) {
     if (transaction_) transaction_->is_in_doubt = true;
     refuse_copy();
   }
   has_spent_ticket_ = true;
   if (transaction_) transaction_->has_ticket = true;
-  return clauses.subspan(2);
 }
 
 void Session::refuse_copy() {
@@ -39,10 +43,12 @@ void Session::check_identity(Bytes request, bool has_once) const {
   const bool has_ticket = transaction_ ? transaction_->has_ticket : has_spent_ticket_;
   if (has_once && has_ticket) fail("ERR a write takes ONCE or a ticket, not both");
   if (has_once || has_ticket) return;
-  habits_.check_plain_write(request);
   for (const writes::EncodedClause clause : writes::EncodedClauses(request)) {
-    if (clause.verb() == writes::Verb::add)
-      fail("ERR ADD needs ONCE or a ticket, or a resent write would be added twice");
+    if (!writes::may_change(clause.verb()) && clause.verb() != writes::Verb::forget) continue;
+    fail(
+        "ERR a write needs ONCE or a ticket, or a resent copy would be applied too: put the reply of TICKET "
+        "in "
+        "WRITE TICKET ticket clause ..., or run tidecast write clause ...");
   }
 }
 

@@ -165,6 +165,7 @@ void Passwords::add_user(const std::string& name, std::istringstream& line, std:
   if (!hash) fail("expected three words: USER ROLE PASSWORD");
   if (name.size() > kMaxUserBytes) fail("a user's name is at most {} bytes", kMaxUserBytes);
   User user{parse_role(role)};
+  user.scope.user = name;
   for (std::string word; line >> word;) add_limit(word, user.role, user.scope);
   if (!may_copy(user.role) && std::isblank(line.view()[line.view().find_last_not_of('\r')], std::locale()))
     fail("the line ends in a space, as if a prefix were missing: add the prefix, or remove the space");

@@ -13,7 +13,7 @@ using RudeClients = ServerTest;
 TEST_F(RudeClients, AByteAtATimeIsServed) {
   const TestClient slow = connect();
   const TestClient other = connect();
-  for (const char byte : request({"PUT", "key", "value"})) {
+  for (const char byte : with_tickets(request({"PUT", "key", "value"}), node->ticket_roll)) {
     slow.send({&byte, 1});
     other.expect("PING\n", "+PONG\r\n");
   }
@@ -50,7 +50,7 @@ TEST_F(RudeClients, AnHttpRequestWritesNothing) {
     ASSERT_THAT(browser.ask(start + " HTTP/1.1\r\n\r\nPUT k v\r\n"), StartsWith("-ERR"));
     EXPECT_EQ(browser.line(), "<closed>");
   }
-  connect().expect("PUT /k 'HTTP/1.1'\r\n", ":1\r\n");
+  connect().expect("WRITE ONCE c 1 CLAIM 1 PUT /k 'HTTP/1.1'\r\n", ":1\r\n");
 }
 
 TEST_F(RudeClients, AnHttpRequestPastTheInlineLimitWritesNothing) {

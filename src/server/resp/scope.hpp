@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/grant.hpp"
+#include "base/passing_name.hpp"
 #include "layouts/layouts.hpp"
 #include "resp/words.hpp"
 
@@ -14,6 +15,7 @@ struct Scope {
   std::vector<std::string> writable;
   std::vector<std::string> readable;  // Besides the writable.
   std::vector<std::string> names;
+  std::string user{};
 
   // All throw an Error for the client.
   void check_write(std::string_view key) const {
@@ -35,9 +37,9 @@ struct Scope {
       fail("NOPERM this user may not read {}", quote(prefix));
   }
   // Whoever can use a name can fence its holder, or make it repeat its writes. So a writer that is limited at
-  // all has only the names granted.
+  // all has only the names granted, and those that no other user has.
   void check_name(std::string_view name) const {
-    if ((!writable.empty() || !names.empty()) && !grants_one(names, name))
+    if ((!writable.empty() || !names.empty()) && !grants_one(names, name) && !is_passing_name(name, user))
       fail("NOPERM this user may not use the client name {}: grant it with name=PREFIX", quote(name));
   }
 

@@ -137,8 +137,9 @@ class Session {
   };
 
   Wait answer_site(std::string_view question);
-  // Returns the clauses that follow the ticket, if there is one. All three throw an Error for the client.
+  // Returns the clauses that follow the ticket, if there is one. All four throw an Error for the client.
   Words spend_ticket(Words clauses);
+  void spend_ticket(std::string_view ticket);
   [[noreturn]] static void refuse_copy();
   void check_identity(Bytes request, bool has_once) const;
   Wait room_to_write();

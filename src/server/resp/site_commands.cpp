@@ -9,13 +9,16 @@ using Kind = site::Order::Kind;
 
 constexpr Duration kLongestWait = 60s;
 
-site::Order parse_order(std::string_view verb, std::optional<std::string_view> word) {
-  if (is(verb, "PAIR") && word && (is(*word, "STRICT") || is(*word, "LOOSE")))
-    return {.kind = Kind::pair, .strict = is(*word, "STRICT")};
-  if (is(verb, "SWITCH") && !word) return {.kind = Kind::switch_over};
-  if (is(verb, "PROMOTE") && (!word || is(*word, "STOPPED")))
-    return {.kind = Kind::promote, .other_is_stopped = word.has_value()};
-  if (is(verb, "ALONE") && word && is(*word, "NEVERPROMOTED")) return {.kind = Kind::alone};
+site::Order parse_order(Words words) {
+  const auto are = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::equal(words, names, [](auto word, auto name) { return is(word, name); });
+  };
+  if (are({"PAIR", "STRICT"})) return {.kind = Kind::pair, .strict = true};
+  if (are({"PAIR", "LOOSE"})) return {.kind = Kind::pair, .strict = false};
+  if (are({"SWITCH"})) return {.kind = Kind::switch_over};
+  if (are({"PROMOTE"})) return {.kind = Kind::promote};
+  if (are({"PROMOTE", "STOPPED"})) return {.kind = Kind::promote, .other_is_stopped = true};
+  if (are({"ALONE", "NEVERPROMOTED"})) return {.kind = Kind::alone};
   fail("ERR SITE takes PAIR STRICT, PAIR LOOSE, SWITCH, PROMOTE [STOPPED] or ALONE NEVERPROMOTED");
 }
 
@@ -24,7 +27,16 @@ site::Order parse_order(std::string_view verb, std::optional<std::string_view> w
 Wait Session::site(Words words) {
   if (is(words[1], "ASK") && words.size() == 3) return answer_site(words[2]);
   if (role_ != Role::admin) fail("NOPERM SITE needs the admin role");
-  const site::Order order = parse_order(words[1], words.size() == 3 ? std::optional(words[2]) : std::nullopt);
+  if (words.size() >= 4 && is(words[words.size() - 2], "TICKET")) {
+    spend_ticket(words.back());
+    words = words.first(words.size() - 2);
+  }
+  const site::Order order = parse_order(words.subspan(1));
+  if (!has_spent_ticket_) {
+    fail(
+        "ERR SITE needs a ticket, or a resent copy could undo a later order: end it with TICKET and the "
+        "reply of TICKET, or run tidecast site");
+  }
   if (!log_command(words)) return Wait::later;
   return start_background(
       [&backend = context_.services.backend, order](const Sink&, const std::stop_token& stop) {

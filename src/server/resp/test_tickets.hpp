@@ -10,8 +10,9 @@
 
 namespace tidecast::resp {
 
-// For tests: the same requests, with a ticket in each write that has no identity. Those that follow a ONCE in
-// the same `bytes` and the same MULTI are left alone, and so is all from the first request that is not whole.
+// For tests: the same requests, with a ticket in each write and each inline SITE that has no identity. Those
+// that follow a ONCE in the same `bytes` and the same MULTI are left alone, and so is all from the first
+// request that is not whole.
 inline std::string with_tickets(std::string_view bytes, TicketRoll& roll) {
   Tickets tickets(roll);
   Parser parser;
@@ -26,6 +27,11 @@ inline std::string with_tickets(std::string_view bytes, TicketRoll& roll) {
       return !words.empty() && std::ranges::any_of(verbs, [&](auto verb) { return is(words[0], verb); });
     };
     if (starts({"MULTI", "EXEC", "DISCARD"})) in_multi = starts({"MULTI"}), has_once = false;
+    if (starts({"SITE"}) && words.size() > 1 && !is(words[1], "ASK") && !sent.starts_with('*')) {
+      sent = sent.substr(0, sent.find_first_of("\r\n"));
+      tickets.issue(1, [&](std::string_view ticket) { all += fmt::format("{} TICKET {}\n", sent, ticket); });
+      continue;
+    }
     const bool has_verb = starts({"WRITE"}) && words.size() > 1;
     // A command with too few or too many words keeps its own error.
     const bool is_write = has_verb || (starts({"REMOVE"}) && words.size() == 2) ||

@@ -117,12 +117,25 @@ TEST_F(Ticketed, AWriteThatWaitsForRoomKeepsItsTicket) {
 
 TEST_F(Ticketed, NothingChangesWithoutAnIdentity) {
   const TestClient client = bare();
-  for (const std::string sent : {"WRITE ADD k 0 1\n"}) {
+  client.expect("CLIENT SETNAME desk+noresend\n" + write() + " PUT k v\n", "+OK\r\n:1\r\n");
+  for (const std::string sent : {"PUT k v\n", "PATCH k 0 v\n", "REMOVE k\n", "WRITE DEFAULT k v\n",
+                                 "WRITE ADD k 0 1\n", "WRITE FORGET c\n", "WRITE UNCHANGED k 0 REMOVE k\n"}) {
     EXPECT_THAT(client.ask(sent), HasSubstr("ONCE or a ticket"));
     client.expect("MULTI\n" + sent, "+OK\r\n+QUEUED\r\n");
     EXPECT_THAT(client.ask("EXEC\n"), HasSubstr("ONCE or a ticket"));
   }
-  client.expect("WRITE ATMOST k 0 1\n", ":1\r\n");
+  client.expect("WRITE UNCHANGED k 1\n", ":2\r\n");
+}
+
+TEST_F(Ticketed, AnOrderForASiteIsTakenOnce) {
+  const TestClient client = bare();
+  for (const std::string order :
+       {"SITE PAIR LOOSE", "SITE SWITCH", "SITE PROMOTE", "SITE ALONE NEVERPROMOTED"}) {
+    EXPECT_THAT(client.ask(order + "\n"), StartsWith("-ERR SITE needs a ticket"));
+    const std::string sent = order + write().substr(5) + "\n";
+    EXPECT_THAT(client.ask(sent), StartsWith(":"));
+    EXPECT_THAT(bare().ask(sent), StartsWith(kUnknown));
+  }
 }
 
 TEST_F(Ticketed, BadRequestsAreNamed) {

@@ -20,7 +20,7 @@ const libraries = {
     const client = new Redis(port, "127.0.0.1", {
       autoResendUnfulfilledCommands: false,
       maxRetriesPerRequest: 0,
-      connectionName: "desk+bytes+noresend",
+      connectionName: "desk+bytes",
     });
     return { client: client.on("error", () => {}), call: (...words) => client.callBuffer(...words) };
   },
@@ -43,19 +43,20 @@ const relay = net.createServer((near) => {
 await once(relay.listen(0, "127.0.0.1"), "listening");
 
 const { client, call, inMulti = call } = await libraries[library](relay.address().port);
+const write = async (...clauses) => call("WRITE", "TICKET", await call("TICKET"), ...clauses);
 await call("PATIENCE", "30000000");
 for (const number of [250n, -1n, 2n ** 53n - 1n]) {
-  const written = await call("PUTINT", "n", String(number));
+  const written = await write("PUTINT", "n", String(number));
   for (const [sequence, value] of [await call("READ", "n"), await inMulti("READ", "n")]) {
     assert.deepEqual([sequence, value.readBigInt64LE(0)], [written, number]);
   }
 }
 
 const reconnected = new Promise((resolve) => client.once("ready", resolve));
-await assert.rejects(call("PUT", "doomed", "v"));
+await assert.rejects(write("PUT", "doomed", "v"));
 await reconnected;
 await call("PATIENCE", "30000000");
-await call("PUTINT", "n", "250");
+await write("PUTINT", "n", "250");
 assert.equal((await call("READ", "n"))[1].readBigInt64LE(0), 250n);
 assert.equal(copies, 1);
 console.log("ok");

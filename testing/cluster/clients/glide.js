@@ -15,16 +15,17 @@ const client = await GlideClient.createClient({
   },
 });
 await client.customCommand(["PATIENCE", "30000000"]);
+const write = async (...clauses) => ["WRITE", "TICKET", await client.customCommand(["TICKET"]), ...clauses];
 
-const first = await client.customCommand(["PUT", "a", "é\r\n"]);
+const first = await client.customCommand(await write("PUT", "a", "é\r\n"));
 assert.deepEqual(await client.customCommand(["READ", "a", "none"]), [first, "é\r\n", null]);
-const both = new Batch(true).customCommand(["PUT", "a", "1"]).customCommand(["PUT", "b", "2"]);
+const both = new Batch(true).customCommand(await write("PUT", "a", "1")).customCommand(["PUT", "b", "2"]);
 assert.deepEqual(await client.exec(both, true), [first + 1, first + 1]);
-const guarded = new Batch(true).customCommand(["PUT", "a", "lost"]).customCommand(["WRITE", "ABSENT", "b"]);
+const guarded = new Batch(true).customCommand(await write("PUT", "a", "lost")).customCommand(["WRITE", "ABSENT", "b"]);
 await assert.rejects(client.exec(guarded, true), /GUARD/);
 assert.deepEqual(await client.customCommand(["READ", "a", "b"]), [first + 1, "1", "2"]);
 
-const written = await client.customCommand(["PUTINT", "n", "250"]);
+const written = await client.customCommand(await write("PUTINT", "n", "250"));
 await assert.rejects(client.customCommand(["READ", "n"]), /\+bytes/);
 assert.deepEqual(await client.customCommand(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
 

@@ -1,4 +1,4 @@
-// Drives ioredis with its defaults, through lost connections. usage: resending.js PRIMARY_PORT
+// Drives ioredis with its defaults, through lost connections. usage: resending.js PRIMARY_PORT named|nameless
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import net from "node:net";
@@ -17,11 +17,13 @@ const relay = net.createServer((near) => {
 });
 await once(relay.listen(0, "127.0.0.1"), "listening");
 
-const direct = new Redis(Number(process.argv[2]), "127.0.0.1");
-const client = new Redis(relay.address().port, "127.0.0.1").on("error", () => {});
+// Before 5.8 it does not name its library.
+const options = { disableClientInfo: process.argv[3] === "nameless" };
+const direct = new Redis(Number(process.argv[2]), "127.0.0.1", options);
+const client = new Redis(relay.address().port, "127.0.0.1", options).on("error", () => {});
 await direct.call("PATIENCE", "30000000");
-await assert.rejects(client.call("PUT", "doomed", "v"), /ONCE.*\+noresend/);
-await assert.rejects(direct.multi().call("PUT", "doomed", "v").exec(), /\+noresend/);
+await assert.rejects(client.call("PUT", "doomed", "v"), /ONCE or a ticket/);
+await assert.rejects(direct.multi().call("PUT", "doomed", "v").exec(), /ONCE or a ticket/);
 await direct.call("WRITE", "ABSENT", "doomed");
 
 const claim = await client.call("CLAIM", "desk");
@@ -29,5 +31,12 @@ const fill = ["DEFAULTINT", "doomed", 0, "ADD", "doomed", 0, 250];
 const written = await client.call("WRITE", "ONCE", "desk", 1, "CLAIM", claim, ...fill);
 assert.deepEqual(await direct.call("READINTAFTER", written, "doomed", 0), [written, 250]);
 assert.equal(copies, 4);
+
+await assert.rejects(client.call("WRITE", "TICKET", await client.call("TICKET"), ...fill), /^ReplyError: UNKNOWN/);
+assert.deepEqual(await direct.call("READINT", "doomed", 0), [written + 1, 500]);
+const ticket = await client.call("TICKET");
+await assert.rejects(client.multi().call("WRITE", "TICKET", ticket, "PUT", "other", "v").call("WRITE", ...fill).exec(), /UNKNOWN/);
+assert.deepEqual(await direct.call("READINTAFTER", written + 2, "doomed", 0), [written + 2, 750]);
+assert.equal(copies, 8);
 console.log("ok");
 process.exit();

@@ -13,7 +13,7 @@ const libraries = {
     };
   },
   async ioredis(port) {
-    const client = new Redis(port, "127.0.0.1", { autoResendUnfulfilledCommands: false, connectionName: "+noresend" });
+    const client = new Redis(port, "127.0.0.1");
     return {
       call: (words) => client.call(...words),
       multi: async (commands) => {
@@ -29,26 +29,30 @@ const [library, ...ports] = process.argv.slice(2);
 const [primary, replica] = await Promise.all(ports.map((port) => libraries[library](Number(port))));
 await replica.call(["PATIENCE", "30000000"]);
 const read = (after, ...keys) => replica.call(["READAFTER", String(after), ...keys]);
+const write = async (node, ...clauses) => ["WRITE", "TICKET", await node.call(["TICKET"]), ...clauses];
 
-const first = await primary.call(["PUT", "a", "é\r\n"]);
+await assert.rejects(primary.call(["PUT", "a", "plain"]), /ONCE or a ticket/);
+const first = await primary.call(await write(primary, "PUT", "a", "é\r\n"));
 assert.deepEqual(await read(first, "a", "none"), [first, "é\r\n", null]);
 await assert.rejects(primary.call(["GET", "a"]), /READ/);
-await assert.rejects(replica.call(["PUT", "a", "2"]), /NOTPRIMARY/);
+await assert.rejects(replica.call(await write(replica, "PUT", "a", "2")), /NOTPRIMARY/);
 
 const both = first + 1;
-assert.deepEqual(await primary.multi([["PUT", "a", "1"], ["PUT", "b", "2"]]), [both, both]);
-await assert.rejects(primary.multi([["PUT", "a", "lost"], ["WRITE", "ABSENT", "b"]]), /GUARD 1 exists/);
-await assert.rejects(primary.multi([["PUT", "a", "lost"], ["PUT", "b"]]));
+assert.deepEqual(await primary.multi([await write(primary, "PUT", "a", "1"), ["PUT", "b", "2"]]), [both, both]);
+await assert.rejects(primary.multi([await write(primary, "PUT", "a", "lost"), ["WRITE", "ABSENT", "b"]]), /GUARD 1 exists/);
+await assert.rejects(primary.multi([await write(primary, "PUT", "a", "lost"), ["PUT", "b"]]));
 assert.deepEqual(await read(both, "a", "b"), [both, "1", "2"]);
 assert.deepEqual(await replica.multi([["READ", "a"], ["READ", "b"]]), [[both, "1"], [both, "2"]]);
 
 const indexes = [...Array(20000).keys()];
-const numbers = await Promise.all(indexes.map((index) => primary.call(["PUT", "a", String(index)])));
+const tickets = (await Promise.all(indexes.slice(0, 20).map(() => primary.call(["TICKET", "1000"])))).flat();
+const put = (index) => primary.call(["WRITE", "TICKET", tickets[index], "PUT", "a", String(index)]);
+const numbers = await Promise.all(indexes.map(put));
 assert.deepEqual(numbers, indexes.map((index) => both + 1 + index));
 assert.deepEqual(await read(numbers.at(-1), "a"), [numbers.at(-1), "19999"]);
 
 const [cursor] = await primary.call(["CHANGES", "NOW"]);
-const written = await primary.call(["PUTINT", "n", "250"]);
+const written = await primary.call(await write(primary, "PUTINT", "n", "250"));
 await assert.rejects(read(written, "a", "n"), /READINT.*\+bytes/);
 await assert.rejects(replica.multi([["READ", "a"], ["READRANGE", "n", "0", "8"]]), /\+bytes/);
 await assert.rejects(primary.call(["CHANGES", cursor, "PREFIX", "n", "WAIT", "30000"]), /\+bytes/);
