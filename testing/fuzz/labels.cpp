@@ -15,8 +15,6 @@ using wal::kBlock;
 
 constexpr std::size_t kLabelPieces = 3;
 
-Bytes fields_in(const Buffer& piece) { return Bytes(piece).first(std::min(piece.size(), kBlock / 2)); }
-
 void write_checkpoint(const std::filesystem::path& path, Buffer label, std::span<const Buffer> blocks) {
   Buffer stream;
   const Sink sink = [&](Bytes bytes) { append(stream, bytes); };

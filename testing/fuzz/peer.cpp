@@ -104,6 +104,7 @@ class Voter final : Host {
   void hide_table() override {}
   void show_table(const log::Point& /*applied*/, Position /*end*/, snapshot::Agreement /*agreed*/) override {}
   void show_log(const LogStatus& /*status*/) override {}
+  void show_witness(const log::Witness& /*witness*/) override {}
   void on_applied(Bytes /*records*/) override {}
   void complete(Report& /*report*/) override {}
   std::int64_t unix_ns() override { return 0; }
