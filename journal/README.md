@@ -181,3 +181,4 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [outside-check-of-groups.md](outside-check-of-groups.md) | Do the promises hold for `FIND`, and for a feed that leaves misfits out? |
 | [outside-check-of-last-losses.md](outside-check-of-last-losses.md) | Do the fixes to the last losses of 0.6.0 hold, and what was not tried? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
+| [where-the-time-goes.md](where-the-time-goes.md) | How far is each phase of the full-size job from the hardware's limit, and why? |
