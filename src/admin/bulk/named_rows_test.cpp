@@ -128,8 +128,9 @@ TEST(NamedRows, FilesThatPeopleMakeLoadIntoDeclaredKeys) {
            "key,limit,state\naccount:1,1000,open\naccount:2,-5,\n",
            "\xef\xbb\xbfState;Key;LIMIT;;\r\nopen;account:1;+1000;;\r\n;;;;\r\n;account:2;-005;;\r\n",
            "key, limit, state, used, notes\naccount:1, 1000, open, ,\naccount:2, '-5, \"\", ,",
-           "\"key\",\"value\",\"limit\",\"state\"\n\"account:1\",\"\",\"1000\",\"open\"\n\"account:2\",\"\","
-           "\"-5\",\"\"\n",
+           R"("key","value","limit","state"
+"account:1","","1000","open"
+"account:2","","-5","")",
            R"({"key":"account:1","limit":1000,"state":"open","used":null}
               {"fields":{"state":"","limit":"-5"},"key":"account:2"})",
        })
