@@ -49,11 +49,12 @@ def test_no_promise_breaks_under_faults(start_lab, link, seed):
     assert "Every promise held" in report
     for checked in ("by the local reader", "reads of ranges", "listings", "claims of one name",
                     "reads on the primary", "listings on the primary", "exports", "backups",
-                    "writes from feeds", "feeds from a file", "reads of a mirror", "pages of groups"):
+                    "writes from feeds", "feeds from a file", "reads of a mirror", "pages of groups",
+                    "fields added", "writes of orders", "refusals at an order"):
         assert int(re.search(rf"(\d+) {checked}", report)[1]) > 0
     assert int(re.search(r"(\d+) primaries", report)[1]) > 1
     lab.converge()
-    assert int(lab.info(0)["keys"]) == 0
+    assert int(lab.info(0)["keys"]) == 1, "only the layouts stay"
 
 
 def test_no_promise_breaks_with_one_of_two_networks(start_lab):
@@ -132,7 +133,7 @@ def test_a_write_that_no_client_sent_is_found(lab, tmp_path):
     with running(*record(lab, history)) as (recorder, name):
         client = lab.client()
         while recorder.poll() is None:
-            client.call("REMOVE", f"{name}:0")
+            client.call("REMOVE", f"{name}:0:account")
             time.sleep(0.05)
         assert recorder.returncode == 1
     check = tidecast("torture", "check", history, check=False)

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "base/test_scratch.hpp"
+#include "torture/fields.hpp"
 #include "torture/history_file.hpp"
 
 namespace tidecast::torture {
@@ -171,6 +172,51 @@ TEST_F(CheckerTest, StoredBoundIsTheOneThatTheWriteMeets) {
   refuse(400, 0, {{Verb::at_most_key, kKey, 0, 1, kKey + 1}});
   EXPECT_EQ(broken(), kSound) << report_;
   write(500, 2, {put(kKey, 6), at_most});
+  EXPECT_EQ(broken(), Promise::linearizable);
+}
+
+class OrderTest : public CheckerTest {
+ protected:
+  static constexpr Key kOrder = kFirstOrder;
+  static constexpr std::uint32_t kPrice = 1 << 2, kCap = 1 << 5, kFees = 1 << 9;
+
+  OrderTest() { write(0, 1, {{Verb::put_fields, kOrder, 0, first_fields(9), 5}}); }
+  static Sighting has(std::uint32_t offset, std::int64_t number) {
+    return Sighting::of({kOrder, offset, 8}, value_from(number, 8));
+  }
+};
+
+TEST_F(OrderTest, PatchChangesOnlyItsFields) {
+  write(100, 2,
+        {{Verb::patch_fields, kOrder, 0, kPrice | kCap, 6}, {Verb::equals_field, kOrder, 0, kCap, 6}});
+  refuse(200, 0, {{Verb::equals_field, kOrder, 0, kCap, 5}});
+  refuse(300, 0, {{Verb::patch_fields, kOrder + 1, 0, kCap, 5}});
+  read(400, 2, {has(0, 5), has(13, 6), has(24, 5), has(32, 6)});
+  EXPECT_EQ(broken(), kSound) << report_;
+  read(500, 2, {has(24, 6)});
+  EXPECT_EQ(broken(), Promise::replay);
+}
+
+TEST_F(OrderTest, DefaultGivesOnlyTheFieldsThatAreLacking) {
+  refuse(100, 0, {{Verb::patch_fields, kOrder, 0, kCap | kFees, 6}});
+  refuse(200, 0, {{Verb::equals_field, kOrder, 0, kFees, 0}});
+  write(300, 4, {{Verb::default_fields, kOrder, 0, first_fields(10), 7}});
+  write(400, 5, {{Verb::default_fields, kOrder, 0, first_fields(9), 8}, {Verb::unchanged, kOrder, 0, 0, 4}});
+  read(500, 5, {has(32, 5), has(412, 7)});
+  EXPECT_EQ(broken(), kSound) << report_;
+  read(600, 5, {has(32, 7)});
+  EXPECT_EQ(broken(), Promise::replay);
+}
+
+TEST_F(OrderTest, LackingFieldIsNotZero) {
+  write(100, 2, {{Verb::at_most, kOrder, 412, 0, 0}});
+  EXPECT_EQ(broken(), Promise::linearizable);
+}
+
+TEST_F(OrderTest, SumStaysInRange) {
+  write(100, 2, {{Verb::add, kOrder, 13, 0, kLargestInteger - 5}});
+  EXPECT_EQ(broken(), kSound) << report_;
+  write(200, 3, {{Verb::add, kOrder, 13, 0, 1}});
   EXPECT_EQ(broken(), Promise::linearizable);
 }
 

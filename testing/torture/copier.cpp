@@ -19,9 +19,7 @@ constexpr Duration kPause = 500ms;
 // A fault may cut a copy short, but never makes one that is wrong.
 constexpr std::array kWordsOfWrongCopies{"malformed", "snapshot is damaged", "where its source had"};
 
-std::string field_of(const nlohmann::json& row, const std::string& name) {
-  if (row.contains(name)) return row[name];
-  const std::string text = row.at(name + "_base64");
+std::string from_base64(const std::string& text) {
   std::string bytes(text.size(), '\0');
   const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
                                    reinterpret_cast<const unsigned char*>(text.data()), text.size());
@@ -29,7 +27,31 @@ std::string field_of(const nlohmann::json& row, const std::string& name) {
   return bytes;
 }
 
-// An export is one read of every key. An empty one has no number.
+std::string bytes_in(const nlohmann::json& row, const std::string& name) {
+  return row.contains(name) ? row[name].get<std::string>() : from_base64(row.at(name + "_base64"));
+}
+
+// Throws unless the row has the form of its key's layout, with no field left out but the last ones.
+std::string value_in(const nlohmann::json& row, const Layout* layout) {
+  if (layout == nullptr) return bytes_in(row, "value");
+  if (layout == &kNumberLayout) return value_from(row.at("value_int64"), sizeof(std::int64_t));
+  const nlohmann::json& named = row.at("fields");
+  if (named.size() > layout->fields.size()) fail("an export has too many fields in {}", row.dump());
+  std::string record;
+  for (const Field& field : layout->fields.first(named.size())) {
+    const nlohmann::json& value = named.at(std::string(field.name));
+    switch (field.type) {
+      case Field::Type::integer: record += value_from(value, field.size); break;
+      case Field::Type::bytes: record += from_base64(value.at("base64")); break;
+      case Field::Type::text:
+        record += value.get<std::string>();
+        record.resize(std::max<std::size_t>(record.size(), field.end()));
+    }
+  }
+  return record;
+}
+
+// An export is one read of every key. One with neither rows nor layouts has no number.
 std::optional<Operation> read_export(const Run& run, const fs::path& path, const Facts& facts) {
   Operation read{facts};
   for (Key key = 0; key < session_head(run.sessions); ++key) read.sightings.push_back({{key}});
@@ -37,8 +59,9 @@ std::optional<Operation> read_export(const Run& run, const fs::path& path, const
   for (std::string line; std::getline(file, line);) {
     const auto row = nlohmann::json::parse(line);
     if (row.contains("export")) read.sequence = row["export"]["seq"];
-    const std::optional<Key> key = key_named(run.name, field_of(row, "key"));
-    if (key) read.sightings.at(*key) = Sighting::of({*key}, field_of(row, "value"));
+    if (row.contains("export") && row.size() == 1) continue;
+    const std::optional<Key> key = key_named(run.name, bytes_in(row, "key"));
+    if (key) read.sightings.at(*key) = Sighting::of({*key}, value_in(row, layout_of(*key)));
   }
   return read.sequence == 0 ? std::nullopt : std::optional(std::move(read));
 }

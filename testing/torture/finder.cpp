@@ -10,8 +10,8 @@ namespace tidecast::torture {
 namespace {
 
 constexpr Duration kPause = 10ms;
-// All of a run's keys are one group of the first. In the second, each is alone but for other runs' keys.
-constexpr std::string_view kByRun = "?:*", kByNumber = "*:?";
+// The keys of all runs are one group of the first. In the second, each is alone.
+constexpr std::string_view kByRoot = "?:*", kByRest = "*:?";
 
 struct Question {
   std::string pattern, part, from;
@@ -36,9 +36,9 @@ class Finder {
   void find() {
     const std::string name = key_name(
         run_.name, random_.chance(0.5) ? random_.below(kFirstSession) : kFirstRecord + random_.below(8));
-    Question question = random_.chance(0.3)
-                            ? Question{std::string(kByRun), run_.name, random_.chance(0.9) ? name : ""}
-                            : Question{std::string(kByNumber), name.substr(run_.name.size() + 1)};
+    Question question = random_.chance(0.3) ? Question{std::string(kByRoot), std::string(kRoot),
+                                                       random_.chance(0.9) ? name : ""}
+                                            : Question{std::string(kByRest), name.substr(kRoot.size() + 1)};
     const std::uint16_t node = next_node();
     Operation read{{.kind = Kind::read,
                     .node = node,
@@ -50,8 +50,8 @@ class Finder {
     if (const auto page = read.local != 0 ? fetch_locally(read, question) : fetch_over_resp(read, question)) {
       read.done = Clock::now();
       const auto end = page->has_more ? keys_.upper_bound(page->members.back().first) : keys_.end();
-      question.pattern == kByRun ? record(std::move(read), *page, {keys_.upper_bound(question.from), end})
-                                 : record(std::move(read), *page, keys_.equal_range(name));
+      question.pattern == kByRoot ? record(std::move(read), *page, {keys_.upper_bound(question.from), end})
+                                  : record(std::move(read), *page, keys_.equal_range(name));
     }
     check_refusals(node);
     lane_.settle();
@@ -133,7 +133,8 @@ class Finder {
 
   void record(Operation read, Page page, std::pair<Keys::iterator, Keys::iterator> possible) {
     std::erase_if(page.members, [&](const auto& member) {
-      return !member.first.starts_with(run_.name) || key_named(run_.name, member.first) >= kFirstSession;
+      return !member.first.starts_with(run_.name + ':') ||
+             key_named(run_.name, member.first) >= kFirstSession;
     });
     auto member = page.members.begin();
     for (const auto& [name, key] : std::ranges::subrange(possible.first, possible.second)) {

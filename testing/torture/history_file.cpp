@@ -11,7 +11,7 @@
 namespace tidecast::torture {
 namespace {
 
-constexpr std::string_view kMagic = "tidecast history 2\n";
+constexpr std::string_view kMagic = "tidecast history 3\n";
 constexpr std::uint32_t kMostParts = 1 << 20;
 
 struct Header {

@@ -1,17 +1,24 @@
 #include "torture/keys.hpp"
 
+#include <fmt/format.h>
+
 #include <charconv>
 
 #include "base/random.hpp"
 #include "base/types.hpp"
+#include "torture/fields.hpp"
 
 namespace tidecast::torture {
+
+std::string new_run_name() { return fmt::format("{}:{:08x}", kRoot, unpredictable<std::uint32_t>()); }
 
 std::string key_name(const std::string& run, Key key) {
   std::string name = run + ':' + std::to_string(key);
   if (key % 7 == 3) name.append("\0\r\n\xff", 4);
-  if (key % 257 == 100) name.resize(kMaxKeyBytes, '.');
-  return name;
+  const Layout* const layout = layout_of(key);
+  const std::string ending = layout != nullptr ? ':' + std::string(layout->name) : "";
+  if (key % 257 == 100) name.resize(kMaxKeyBytes - ending.size(), '.');
+  return name + ending;
 }
 
 std::optional<Key> key_named(const std::string& run, std::string_view name) {

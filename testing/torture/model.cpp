@@ -3,10 +3,16 @@
 #include <algorithm>
 #include <cstring>
 
+#include "torture/fields.hpp"
+
 namespace tidecast::torture {
 namespace {
 
-bool is_in_range(std::int64_t number) { return -(1LL << 53) < number && number < 1LL << 53; }
+std::string record_from(const Clause& clause) {
+  std::string record;
+  for (const Field& field : fields_in(clause.key, clause.size)) record += field_from(field, clause.number);
+  return record;
+}
 
 std::optional<std::int64_t> number_at(const std::optional<std::string>& value, std::size_t offset) {
   std::int64_t number = 0;
@@ -60,6 +66,26 @@ bool Model::run(const Clause& clause, Changes& changes) const {
     case Verb::equals:
       return holds(clause.size) &&
              value->substr(clause.offset, clause.size) == value_from(clause.number, clause.size);
+    case Verb::put_fields: changes[clause.key] = record_from(clause); return true;
+    case Verb::default_fields: {
+      std::string record = record_from(clause);
+      if (value && value->size() >= record.size()) return true;
+      if (value) record.replace(0, value->size(), *value);
+      changes[clause.key] = std::move(record);
+      return true;
+    }
+    case Verb::patch_fields:
+    case Verb::equals_field: {
+      if (!value) return false;
+      std::string patched = *value;
+      for (const Field& each : fields_in(clause.key, clause.size)) {
+        if (each.end() > patched.size()) return false;
+        patched.replace(each.offset, each.size, field_from(each, clause.number));
+      }
+      if (clause.verb == Verb::equals_field) return patched == *value;
+      changes[clause.key] = std::move(patched);
+      return true;
+    }
   }
   return false;
 }

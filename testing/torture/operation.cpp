@@ -28,6 +28,11 @@ std::string describe(const Clause& clause) {
     case Verb::at_most_key:
     case Verb::at_least_key:
       return fmt::format("{} {} k{} {}", start, clause.offset, clause.number, clause.size);
+    case Verb::put_fields:
+    case Verb::default_fields:
+    case Verb::patch_fields:
+    case Verb::equals_field:
+      return fmt::format("{} <fields {:#b} from {}>", start, clause.size, clause.number);
     case Verb::unchanged: return fmt::format("{} {}", start, clause.number);
     default: return start;
   }
@@ -65,8 +70,10 @@ std::string summary(const Facts& facts) {
 }  // namespace
 
 const char* name_of(Verb verb) {
-  constexpr std::array kNames{"PUT",     "DEFAULT",   "REMOVE", "PATCH",  "ADD",       "ATMOST",
-                              "ATLEAST", "UNCHANGED", "ABSENT", "EQUALS", "ATMOSTKEY", "ATLEASTKEY"};
+  constexpr std::array kNames{"PUT",       "DEFAULT",       "REMOVE",      "PATCH",
+                              "ADD",       "ATMOST",        "ATLEAST",     "UNCHANGED",
+                              "ABSENT",    "EQUALS",        "ATMOSTKEY",   "ATLEASTKEY",
+                              "PUTFIELDS", "DEFAULTFIELDS", "PATCHFIELDS", "EQUALS"};
   return kNames.at(static_cast<std::size_t>(verb));
 }
 

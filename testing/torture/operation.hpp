@@ -25,6 +25,11 @@ enum class Verb : std::uint32_t {
   // These compare with the int64 of the key `number`, at the offset `size`.
   at_most_key,
   at_least_key,
+  // For these, `size` is a set of fields, and `number` is the seed of them all.
+  put_fields,
+  default_fields,
+  patch_fields,
+  equals_field,
 };
 
 const char* name_of(Verb verb);

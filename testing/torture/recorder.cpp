@@ -6,6 +6,7 @@
 #include "base/types.hpp"
 #include "torture/consumers.hpp"
 #include "torture/copier.hpp"
+#include "torture/declarer.hpp"
 #include "torture/finder.hpp"
 #include "torture/lister.hpp"
 #include "torture/monitor.hpp"
@@ -89,6 +90,8 @@ void apply_load(Run& run, Crew& crew, const std::function<void()>& meanwhile) {
       crew.start([&run, seed = seeds.next()](const std::stop_token& stop) { read_mirror(run, seed, stop); }));
   clients.push_back(
       crew.start([&run, seed = seeds.next()](const std::stop_token& stop) { find_groups(run, seed, stop); }));
+  clients.push_back(
+      crew.start([&run, seed = seeds.next()](const std::stop_token& stop) { add_fields(run, seed, stop); }));
   crew.attempt(meanwhile);
   for (std::jthread& client : clients) client.request_stop();
 }
@@ -146,6 +149,7 @@ bool wait_for(const Run& run, Duration most, const std::function<bool()>& until)
 
 void record(Run& run, const OperationSink& sink, const std::function<void()>& meanwhile) {
   learn_cluster(run);
+  declare_layouts(run);
   const auto staleness_us = static_cast<std::uint32_t>(run.staleness / 1us);
   Operation begin{{.kind = Kind::begin, .detail = staleness_us, .sent = Clock::now()}};
   begin.text = fmt::format("seed {}", run.options.seed);

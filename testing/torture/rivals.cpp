@@ -111,7 +111,7 @@ class Rivals {
                                    .request = rival.last_request,
                                    .after = rival.claim,
                                    .sent = lane_.open()},
-                                  draw_write(same_for_both, 0)});
+                                  draw_write(same_for_both, 0, kOrderLayout.required)});
     }
     std::size_t next = rival.connection ? first : rival.unanswered.size();  // A new connection gets them all.
     insist(rival, [&](Connection& connection) {

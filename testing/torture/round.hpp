@@ -5,11 +5,6 @@
 
 namespace tidecast::torture {
 
-template <class Items>
-void shuffle(Items& items, Random& random) {
-  for (std::size_t i = items.size(); i > 1; --i) std::swap(items[i - 1], items[random.below(i)]);
-}
-
 class Round {
  public:
   Round(Run& run, Faults& faults, std::uint64_t seed);

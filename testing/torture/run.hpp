@@ -6,9 +6,15 @@
 #include "base/books.hpp"
 #include "base/random.hpp"
 #include "torture/connection.hpp"
+#include "torture/fields.hpp"
 #include "torture/history.hpp"
 
 namespace tidecast::torture {
+
+template <class Items>
+void shuffle(Items& items, Random& random) {
+  for (std::size_t i = items.size(); i > 1; --i) std::swap(items[i - 1], items[random.below(i)]);
+}
 
 struct Options {
   std::vector<Server> servers;
@@ -35,10 +41,12 @@ struct Tally {
     return fmt::format(
         "{} reads on the primary, {} listings on the primary, {} exports, {} backups\n"
         "  {} feeds from a snapshot, {} feeds from a file, {} reads of a mirror, {} pages of groups\n"
+        "  {} fields added to a layout, {} writes of orders, {} refusals at an order\n"
         "  {} writes were answered NOTPRIMARY, and {} UNKNOWN",
         reads_on_primary.load(), listings_on_primary.load(), exports.load(), backups.load(),
         feeds_begun.load(), feeds_resumed.load(), mirror_reads.load(), group_pages.load(),
-        told_not_primary.load(), told_unknown.load());
+        fields_added.load(), order_writes.load(), order_refusals.load(), told_not_primary.load(),
+        told_unknown.load());
   }
 
   Count reads_on_primary = 0;
@@ -49,6 +57,9 @@ struct Tally {
   Count feeds_resumed = 0;
   Count mirror_reads = 0;
   Count group_pages = 0;
+  Count fields_added = 0;
+  Count order_writes = 0;
+  Count order_refusals = 0;
   Count told_not_primary = 0;
   Count told_unknown = 0;
 };
@@ -68,7 +79,7 @@ struct Run {
 
   const Options options;
   // Begins the name of every key and client.
-  const std::string name = fmt::format("torture-{:08x}", unpredictable<std::uint32_t>());
+  const std::string name = new_run_name();
   History history;
   Tally tally;
   Duration staleness{};  // The longest bound of any node.
@@ -79,6 +90,7 @@ struct Run {
   std::atomic<int> watched = kNobody;  // A node that is likely to be stale, and so gets more reads.
   std::atomic<bool> quiet = false;     // No new writes.
   std::atomic<std::uint32_t> sessions = 0;
+  std::atomic<std::uint32_t> order_fields = kOrderLayout.required;  // How many are known to be declared.
   // For each node, when some RESP read that it served lately was sent.
   std::vector<std::atomic<Instant>> served_was_sent =
       std::vector<std::atomic<Instant>>(options.servers.size());

@@ -14,8 +14,14 @@ constexpr Duration kBatchEvery = 2ms;
 constexpr std::size_t kLargestBatch = 2000;
 constexpr std::size_t kRepeats = 3;
 
-std::string client_name(const SiteRun& run, std::size_t client) {
-  return fmt::format("{}-{}", run.name, client);
+std::string counter(const SiteRun& run, std::string_view name) {
+  return fmt::format("{}:{}:{}", run.name, name, kNumberLayout.name);
+}
+std::string count_of(const SiteRun& run, std::size_t client) {
+  return counter(run, fmt::format("count-{}", client));
+}
+std::string sum_of(const SiteRun& run, std::size_t client) {
+  return counter(run, fmt::format("sum-{}", client));
 }
 
 Reply unless_severed(Reply reply) {
@@ -28,7 +34,9 @@ Reply unless_severed(Reply reply) {
 SiteWriter::SiteWriter(SiteRun& run, std::size_t client)
     : run_(run),
       progress_(run.progress[client]),
-      name_(client_name(run, client)),
+      name_(fmt::format("{}-{}", run.name, client)),
+      count_(count_of(run, client)),
+      sum_(sum_of(run, client)),
       random_(run.options.seed + client) {}
 
 void SiteWriter::work(const std::stop_token& stop) {
@@ -71,6 +79,11 @@ std::optional<Connection> SiteWriter::find_primary() {
 }
 
 void SiteWriter::resume(Connection& connection) {
+  // No round begins before a write is confirmed, and so no promotion may lose the layout.
+  if (sent_ == 0) {
+    const Reply declared = unless_severed(connection.call(kNumberLayout.declaration(1)));
+    if (declared.type != ':') complain(Promise::protocol, "LAYOUT gave " + declared.describe());
+  }
   // Any holder is its own claim, unless a promotion has lost that.
   claim_ = holder_in(unless_severed(connection.call({"CLAIM", name_, "0"})));
   const Reply reply = unless_severed(connection.call({"LASTONCE", name_}));
@@ -110,11 +123,10 @@ void SiteWriter::write_batch(Connection& connection, std::size_t first, std::siz
   for (std::size_t request = first; request <= last; ++request) {
     const std::string number = to_string(request);
     Command write{"WRITE", "ONCE", name_, number, "CLAIM", to_string(claim_)};
-    for (const auto& [key, delta] : {std::pair(name_ + ":count", std::string("1")),
-                                     {name_ + ":sum", number},
-                                     {run_.name + ":pool", "-" + number}}) {
+    for (const auto& [key, delta] :
+         {std::pair(count_, std::string("1")), {sum_, number}, {counter(run_, "pool"), "-" + number}}) {
       if (request == 1) write.insert(write.end(), {"DEFAULTINT", key, "0"});
-      write.insert(write.end(), {"ADD", key, "0", delta});
+      write.insert(write.end(), {"ADD", key, "value", delta});
     }
     connection.queue(write);
   }
@@ -139,7 +151,7 @@ void SiteWriter::write_batch(Connection& connection, std::size_t first, std::siz
 }
 
 void SiteWriter::check_state(Connection& connection) {
-  const Reply reply = connection.call({"READINT", name_ + ":count", "0", name_ + ":sum", "0"});
+  const Reply reply = connection.call({"READINT", count_, "0", sum_, "0"});
   if (reply.items.size() != 3) return;
   const auto count = static_cast<std::size_t>(reply.items[1].number);
   if (count < acknowledged_.size() || count > sent_ ||
@@ -171,9 +183,9 @@ void SiteWriter::complain(Promise promise, const std::string& text) const {
 }
 
 void read_at_site(SiteRun& run, int site, const std::stop_token& stop) {
-  Command read{"READINT", run.name + ":pool", "0"};
+  Command read{"READINT", counter(run, "pool"), "0"};
   for (std::size_t client = 0; client < SiteRun::kClients; ++client)
-    read.insert(read.end(), {client_name(run, client) + ":sum", "0"});
+    read.insert(read.end(), {sum_of(run, client), "0"});
   for (Random random(~run.options.seed + site); !stop.stop_requested(); std::this_thread::sleep_for(2ms)) {
     try {
       const std::vector<Server> nodes = run.nodes(site);

@@ -32,6 +32,7 @@ class SiteWriter {
   SiteRun& run_;
   SiteRun::Progress& progress_;
   const std::string name_;
+  const std::string count_, sum_;  // Its keys.
   Random random_;
   int site_ = 0;
   std::uint64_t claim_ = 0;

@@ -53,7 +53,7 @@ class SiteRun {
   }
 
   const Options options;
-  const std::string name = fmt::format("torture-{:08x}", unpredictable<std::uint32_t>());
+  const std::string name = new_run_name();
   std::array<Progress, kClients> progress{};
   std::atomic<std::uint64_t> reads = 0;
 

@@ -3,14 +3,15 @@
 #include <cmath>
 
 #include "base/types.hpp"
+#include "torture/fields.hpp"
 
 namespace tidecast::torture {
 namespace {
 
 using Clauses = std::vector<Clause>;
 
-constexpr std::uint32_t kAccountBytes = 40;
 constexpr std::int64_t kLimit = 1000;
+constexpr std::uint32_t kMostCompared = 64;
 
 // In [0, count), with odds that fall as 1 / rank.
 std::uint32_t skewed(Random& random, std::uint32_t count) {
@@ -26,13 +27,119 @@ Clause put_record(Random& random, Key key, Verb verb = Verb::put) {
   return {verb, key, 0, random.chance(0.5) ? 400 : skewed(random, 3000), any_seed(random)};
 }
 
-Clause change_record(Random& random) {
+Key any_order(Random& random) { return kFirstOrder + skewed(random, kOrders); }
+
+// Of any size, so that sums leave the range.
+std::int64_t any_integer(Random& random) {
+  return any_seed(random) % (random.chance(0.5) ? kLargestInteger : kLimit);
+}
+
+// Draws clauses on orders. An order may be missing, or lack the fields that were added.
+class Orders {
+ public:
+  Orders(Random& random, std::uint32_t fields) : random_(random), fields_(fields) {}
+
+  const Field& any_integer_field() {
+    return field(any_index([](const Field& each) { return each.type == Field::Type::integer; }));
+  }
+
+  Clause change(Key key) {
+    const double dice = random_.fraction();
+    if (dice < 0.2) return whole(key, Verb::put_fields);
+    if (dice < 0.35) return whole(key, Verb::default_fields);
+    if (dice < 0.45) return {Verb::remove, key};
+    if (dice < 0.7) return {Verb::add, key, any_integer_field().offset, 0, any_integer(random_)};
+    if (dice < 0.8) return patch_bytes(key);
+    return {Verb::patch_fields, key, 0, 1 + below(random_, first_fields(fields_)), any_seed(random_)};
+  }
+
+  // Each clause meets what the earlier ones have made.
+  Clauses change_often() {
+    const Key key = any_order(random_);
+    Clauses clauses(1 + below(random_, 4));
+    for (Clause& clause : clauses) clause = change(key);
+    return clauses;
+  }
+
+  Clauses change_if_unchanged(std::uint64_t recent) {
+    const Key key = any_order(random_);
+    return {whole(key, Verb::default_fields),
+            {Verb::unchanged, key, 0, 0, static_cast<std::int64_t>(recent)},
+            change(key)};
+  }
+
+  // Either may be missing, too short, or just changed.
+  Clauses compare() {
+    const Verb verb = random_.chance(0.5) ? Verb::at_most_key : Verb::at_least_key;
+    const Clause value = set_integer(any_integer(random_)), bound = set_integer(any_integer(random_));
+    const Clause guard{verb, value.key, value.offset, bound.offset, bound.key};
+    return random_.chance(0.6) ? Clauses{value, bound, guard} : Clauses{change(value.key), guard};
+  }
+
+  // The sum may leave the range.
+  Clauses add() {
+    const Clause patch = set_integer(any_integer(random_));
+    return {random_.chance(0.5) ? patch : whole(patch.key, Verb::default_fields),
+            {Verb::add, patch.key, patch.offset, 0, any_integer(random_)}};
+  }
+
+  // A few steps from either end of the range, a sum or a guard goes either way.
+  Clauses meet_edge() {
+    const std::int64_t sign = random_.chance(0.5) ? 1 : -1;
+    const auto near_edge = [&] { return sign * (kLargestInteger - below(random_, 8)); };
+    const Clause patch = set_integer(near_edge());
+    if (random_.chance(0.5))
+      return {patch, {Verb::add, patch.key, patch.offset, 0, sign * below(random_, 8)}};
+    return {patch,
+            {random_.chance(0.5) ? Verb::at_most : Verb::at_least, patch.key, patch.offset, 0, near_edge()}};
+  }
+
+  // The field is equal if the first clause has just set it.
+  Clauses test_and_change() {
+    const Clause first = change(any_order(random_));
+    const std::uint32_t index = any_index([](const Field& each) { return each.size <= kMostCompared; });
+    return {first, {Verb::equals_field, first.key, 0, 1U << index, first.number}, change(any_order(random_))};
+  }
+
+ private:
+  static const Field& field(std::uint32_t index) { return kOrderLayout.fields[index]; }
+
+  std::uint32_t any_index(bool (*suits)(const Field&)) {
+    for (;;)
+      if (const std::uint32_t index = below(random_, fields_); suits(field(index))) return index;
+  }
+
+  Clause whole(Key key, Verb verb) {
+    const std::uint32_t left_out =
+        random_.chance(0.5) ? 0 : below(random_, fields_ - kOrderLayout.required + 1);
+    // Records from the same small seed are equal, so a put may change little or nothing.
+    return {verb, key, 0, first_fields(fields_ - left_out),
+            random_.chance(0.3) ? below(random_, 2) : any_seed(random_)};
+  }
+
+  Clause set_integer(std::int64_t number) {
+    const Field& chosen = any_integer_field();
+    return {Verb::patch_fields, any_order(random_), chosen.offset, 1U << (&chosen - &field(0)), number};
+  }
+
+  Clause patch_bytes(Key key) {
+    const Field& chosen = field(any_index([](const Field& each) { return each.type == Field::Type::bytes; }));
+    const std::uint32_t start = below(random_, chosen.size);
+    return {Verb::patch, key, chosen.offset + start, 1 + skewed(random_, chosen.size - start),
+            any_seed(random_)};
+  }
+
+  Random& random_;
+  const std::uint32_t fields_;
+};
+
+Clause change_record(Random& random, Orders& orders) {
   const Key key = any_record(random);
   const double dice = random.fraction();
   if (dice < 0.4) return put_record(random, key);
   if (dice < 0.5) return put_record(random, key, Verb::put_default);
   if (dice < 0.6) return {Verb::remove, key};
-  if (dice < 0.65) return {Verb::add, key, skewed(random, 400), 0, any_seed(random) | 1};  // May overflow.
+  if (dice < 0.65) return orders.change(any_order(random));
   return {Verb::patch, key, skewed(random, 400), 1 + below(random, 32), any_seed(random)};
 }
 
@@ -44,15 +151,19 @@ Clause change_blob(Random& random) {
   return {Verb::put, key, 0, size, any_seed(random)};
 }
 
+Clause open_account(Key key) {
+  return {Verb::default_fields, key, 0, first_fields(kAccountLayout.required), 0};
+}
+
 // The legs are far apart when much comes `between`, so half a write leaves a book out of balance.
 Clauses transfer(Random& random, const Clauses& between = {}) {
   const Key book = any_book(random);
   const Key from = book + below(random, kBookAccounts);
   const Key to = book + below(random, kBookAccounts);
   const std::int64_t amount = 1 + below(random, 500);
-  Clauses clauses{{Verb::put_default, from, 0, kAccountBytes, 0}, {Verb::add, from, 0, 0, -amount}};
+  Clauses clauses{open_account(from), {Verb::add, from, 0, 0, -amount}};
   clauses.insert(clauses.end(), between.begin(), between.end());
-  clauses.push_back({Verb::put_default, to, 0, kAccountBytes, 0});
+  clauses.push_back(open_account(to));
   clauses.push_back({Verb::add, to, 0, 0, amount});
   clauses.push_back({Verb::at_least, from, 0, 0, -10 * kLimit});
   return clauses;
@@ -80,19 +191,6 @@ Clauses reserve_under_stored_bound(Random& random) {
   return clauses;
 }
 
-// Few random bytes are an integer, so this puts one anywhere in a record.
-Clause patch_integer(Random& random) {
-  return {Verb::patch, any_record(random), skewed(random, 400), 8, any_seed(random) >> 10};
-}
-
-// Either may be missing, too short, text, or just changed.
-Clauses compare_records(Random& random) {
-  const Verb verb = random.chance(0.5) ? Verb::at_most_key : Verb::at_least_key;
-  const Clause value = patch_integer(random), bound = patch_integer(random);
-  const Clause compare{verb, value.key, value.offset, bound.offset, bound.key};
-  return random.chance(0.8) ? Clauses{value, bound, compare} : Clauses{change_record(random), compare};
-}
-
 Clauses many_small_puts(Random& random) {
   Clauses clauses(kMaxClauses - 6);  // The transfer around them and ONCE make up the limit.
   for (Clause& clause : clauses)
@@ -100,27 +198,13 @@ Clauses many_small_puts(Random& random) {
   return clauses;
 }
 
-// Eight digits, or bytes one step from them, meet a clause that takes an int64.
-Clauses mistake_text(Random& random) {
-  constexpr std::int64_t kZeros = 0x3030303030303030;
-  const Key key = any_record(random);
-  const std::int64_t start = (random.chance(0.5) ? kZeros : (std::int64_t{1} << 53) - 8) + below(random, 10);
-  return {{Verb::put, key, 0, sizeof start, start},
-          {random.chance(0.5) ? Verb::add : Verb::at_least, key, 0, 0, below(random, 16)}};
-}
-
-// The sum may leave the range.
-Clauses add_within_record(Random& random) {
-  const Clause patch = patch_integer(random);
-  return {patch, {Verb::add, patch.key, patch.offset, 0, any_seed(random) >> 10}};
-}
-
 Clauses compare_and_put(Random& random) {
   const Key key = any_record(random);
   const Clause patch{Verb::patch, key, skewed(random, 400), 1 + below(random, 64), any_seed(random)};
-  return {patch,
-          {Verb::equals, key, patch.offset, std::min(64U, patch.size + below(random, 2)), patch.number},
-          put_record(random, any_record(random))};
+  return {
+      patch,
+      {Verb::equals, key, patch.offset, std::min(kMostCompared, patch.size + below(random, 2)), patch.number},
+      put_record(random, any_record(random))};
 }
 
 // It may be empty, and may begin or end past the end of the value.
@@ -131,24 +215,28 @@ Part any_range(Random& random, Key key) {
 
 }  // namespace
 
-Clauses draw_write(Random& random, std::uint64_t recent) {
+Clauses draw_write(Random& random, std::uint64_t recent, std::uint32_t order_fields) {
+  Orders orders(random, order_fields);
   const double dice = random.fraction();
   if (dice < 0.0001) return transfer(random, many_small_puts(random));
   if (dice < 0.0002) return transfer(random, {change_blob(random), change_blob(random), change_blob(random)});
   if (dice < 0.0006) return transfer(random, {change_blob(random)});
   if (dice < 0.3) return transfer(random);
-  if (dice < 0.4) return transfer(random, {change_record(random), change_record(random)});
+  if (dice < 0.4) return transfer(random, {change_record(random, orders), change_record(random, orders)});
   if (dice < 0.44) return reserve_under_stored_bound(random);
   if (dice < 0.55) return reserve_or_release(random);
   const Key key = any_record(random);
   if (dice < 0.62)
     return {{Verb::unchanged, key, 0, 0, static_cast<std::int64_t>(recent)}, put_record(random, key)};
-  if (dice < 0.67) return {change_record(random), {Verb::absent, key}, put_record(random, key)};
-  if (dice < 0.68) return mistake_text(random);
+  if (dice < 0.67) return {change_record(random, orders), {Verb::absent, key}, put_record(random, key)};
+  if (dice < 0.68) return orders.meet_edge();
   if (dice < 0.7) return compare_and_put(random);
-  if (dice < 0.72) return compare_records(random);
-  if (dice < 0.74) return add_within_record(random);
-  return {change_record(random)};
+  if (dice < 0.72) return orders.compare();
+  if (dice < 0.74) return orders.add();
+  if (dice < 0.76) return orders.test_and_change();
+  if (dice < 0.77) return orders.change_if_unchanged(recent);
+  if (dice < 0.8) return orders.change_often();
+  return {change_record(random, orders)};
 }
 
 Clauses draw_session_write(Random& random, Key head, std::uint64_t request) {
@@ -177,6 +265,7 @@ std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ra
   if (dice > 0.4 && dice < 0.5) add_any_part(kFirstLimit + skewed(random, kLimits));
   if (dice > 0.5 && dice < 0.65 && sessions > 0)
     add_run(session_head(sessions - 1 - skewed(random, sessions)), kSessionKeys);
+  if (dice > 0.65 && dice < 0.8) add_any_part(any_order(random));
   const std::size_t records = dice > 0.999 ? kMaxReadKeys : below(random, 3) + (parts.empty() ? 1 : 0);
   for (std::size_t i = 0; i < records; ++i)
     add_any_part(i > 0 && random.chance(0.2) ? parts.back().key : any_record(random));
@@ -192,6 +281,8 @@ std::vector<Part> draw_hottest(Random& random) {
 
 std::vector<Part> draw_integers(Random& random) {
   std::vector<Part> parts{{kFirstLimit + skewed(random, kLimits), 0, sizeof(std::int64_t)}};
+  const Field& field = Orders(random, kOrderLayout.required).any_integer_field();
+  parts.push_back({any_order(random), field.offset, field.size});
   const Key book = any_book(random);
   for (Key key = book; key < book + kBookAccounts; ++key) parts.push_back({key, 0, sizeof(std::int64_t)});
   return parts;

@@ -6,14 +6,15 @@
 
 namespace tidecast::torture {
 
-// For a client with ONCE. `recent` is a number that it was given lately, for UNCHANGED.
-std::vector<Clause> draw_write(Random& random, std::uint64_t recent);
+// For a client with ONCE. `recent` is a number that it was given lately, for UNCHANGED. It uses only the
+// first `order_fields` of an order.
+std::vector<Clause> draw_write(Random& random, std::uint64_t recent, std::uint32_t order_fields);
 std::vector<Clause> draw_session_write(Random& random, Key head, std::uint64_t request);
 // `sessions` is how many have begun.
 std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ranges);
 // Some of the keys that are written most.
 std::vector<Part> draw_hottest(Random& random);
-// The int64s of a book or a limit.
+// The integers of a book, a limit and an order.
 std::vector<Part> draw_integers(Random& random);
 
 }  // namespace tidecast::torture

@@ -128,7 +128,7 @@ void Writer::draw_request() {
   Request& request = unanswered_.emplace_back();
   request.write.client = client_;
   request.write.request = ++last_request_;
-  request.write.clauses = style_ == Style::once ? draw_write(random_, last_sequence_)
+  request.write.clauses = style_ == Style::once ? draw_write(random_, last_sequence_, run_.order_fields)
                                                 : draw_session_write(random_, client_, last_request_);
   request.as_multi = request.write.clauses.size() > 1 && random_.chance(0.05);
 }
@@ -183,6 +183,9 @@ void Writer::conclude(const Reply& reply) {
   if (write.kind == Kind::acknowledged) {
     run_.acknowledged = last_sequence_ = write.sequence;
     run_.acknowledged_was_sent = write.sent;
+    if (std::ranges::any_of(write.clauses, is_order, &Clause::key)) ++run_.tally.order_writes;
+  } else if (is_order(write.clauses[write.detail].key)) {
+    ++run_.tally.order_refusals;
   }
   lane_.add(write);
   spent_ticket_ = request.ticket;
