@@ -98,10 +98,21 @@ class Rig:
         def field(row: dict[str, str], name: str) -> bytes:
             return row[name].encode() if name in row else base64.b64decode(row[name + "_base64"])
 
+        def stored(value: int | dict[str, str]) -> bytes:
+            """These layouts have no text."""
+            if isinstance(value, int):
+                return value.to_bytes(8, "little", signed=True)
+            return base64.b64decode(value["base64"])
+
+        def value_in(row: dict[str, Any]) -> bytes:
+            if "fields" in row:
+                return b"".join(map(stored, row["fields"].values()))
+            return stored(row["value_int64"]) if "value_int64" in row else field(row, "value")
+
         file = self.folder / "export"
         tidecast("export", file, "--force", "--server", self.servers[1])
         with file.open() as lines:
-            return {field(row, "key"): field(row, "value") for row in map(json.loads, lines)}
+            return {field(row, "key"): value_in(row) for row in map(json.loads, lines)}
 
 
 @contextmanager
@@ -157,7 +168,7 @@ def faults() -> None:
     with rig_with(14, *SLEEPING, *quick_restarts, "--replicas", 8) as rig, ThreadPoolExecutor() as pool:
         def follow(member: int) -> Any:
             (rig.folder / str(member)).mkdir(exist_ok=True)
-            return rig.start(rig.aside[2:], PROGRAMS / "members", "follow", f"{member}:",
+            return rig.start(rig.aside[2:], PROGRAMS / "members", "follow", f"member:{member}:",
                              rig.folder / str(member), *rig.servers)
 
         def progress(member: int, number: int) -> list[str]:
@@ -201,7 +212,7 @@ def faults() -> None:
         for member in members:
             cursor, count = progress(member, last)
             end(consumers[member])
-            cursor, prefix = progress(member, last)[0], b"%d:" % member
+            cursor, prefix = progress(member, last)[0], b"member:%d:" % member
             with rig.client.follow(prefix, rig.folder / f"{member}/mirror", cursor) as feed:
                 own = {key: value for key, value in exported.items() if key.startswith(prefix)}
                 check(dict(feed.contents()) == own, f"mirror {member} differs from the export")

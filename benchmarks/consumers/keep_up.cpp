@@ -26,7 +26,7 @@ std::vector<Probe> follow(tidecast::Client& client, auto& feed, auto take) {
     // Once nobody else writes, it leaves the nodes time to stand at one number, as the load's checks need.
     for (int alone = 0; end.wait_for(alone < 100 ? 1ms : 200ms) == std::future_status::timeout;) {
       const std::uint64_t number =
-          client.write(tidecast::Write().put_int(kProbe, std::ssize(probes))).sequence;
+          client.write(tidecast::Write().put(kProbe, std::to_string(probes.size()))).sequence;
       alone = !probes.empty() && number == probes.back().sequence + 1 ? alone + 1 : 0;
       probes.push_back({number, now_ns()});
     }

@@ -17,6 +17,7 @@ constexpr int kMembers = 100, kAccounts = 10'000;
 // usage: write NAME RATE SERVER... At the end of its input, it prints how many writes each member got.
 void write(const std::string& name, double rate, const Arguments& servers) {
   tidecast::Client client({.servers = servers, .name = name, .timeout = 2min});
+  client.declare("member:?:sum:?", "INT");
   std::mt19937_64 random(std::hash<std::string>()(name));
   // Nearly Zipf's law.
   const auto skewed = [&](int count) {
@@ -30,16 +31,16 @@ void write(const std::string& name, double rate, const Arguments& servers) {
        due += std::chrono::nanoseconds(std::llround(kBatch * 1e9 / rate))) {
     for (int each = 0; each < kBatch; ++each) {
       const int member = skewed(kMembers);
-      const std::string prefix = std::to_string(member) + ':',
-                        order = prefix + 'o' + std::to_string(skewed(1000));
+      const std::string prefix = "member:" + std::to_string(member) + ':',
+                        order = prefix + "order:" + std::to_string(skewed(1000));
       const auto add = [&](const std::string& key, std::int64_t amount) {
-        write.put_default_int(key, 0).add(key, 0, amount);
+        write.put_default_int(key, 0).add(key, "value", amount);
       };
       write.clear();
-      add(prefix + "count", 1);
+      add(prefix + "sum:count", 1);
       const std::int64_t amount = 1 + random() % 1000;
       for (const std::int64_t leg : {amount, -amount})
-        add(prefix + 'a' + std::to_string(skewed(kAccounts)), leg);
+        add(prefix + "sum:a" + std::to_string(skewed(kAccounts)), leg);
       if (amount <= 50) write.put(order, std::string(100 + 4 * amount, static_cast<char>(amount)));
       if (amount > 950) write.remove(order);
       client.submit(write);
@@ -59,10 +60,13 @@ void follow(const std::string& prefix, const std::filesystem::path& folder, cons
   std::ifstream(folder / "progress") >> cursor >> count;
   tidecast::ValueFeed feed =
       tidecast::Client({.servers = servers, .timeout = 2min}).follow({{prefix}, folder / "mirror", cursor});
-  const auto number = [](const auto& value) { return value ? tidecast::int64_at(*value) : 0; };
+  const auto number = [&](std::string_view key, std::optional<std::string_view> value) {
+    return value ? feed.record(key, value)["value"].integer() : 0;
+  };
+  const std::string accounts = prefix + "sum:a";
   if (cursor.empty()) {
     for_each_value(feed, [&](std::string_view key, std::string_view value) {
-      if (key == prefix + "count") count = tidecast::int64_at(value);
+      if (key == prefix + "sum:count") count = number(key, value);
     });
   }
   for (int stores = 1;; ++stores) {
@@ -73,12 +77,12 @@ void follow(const std::string& prefix, const std::filesystem::path& folder, cons
       const auto write = feed.next(100ms);
       if (!write) continue;
       const tidecast::Update& counter = write->changes.front();
-      check(number(counter.before) == count && number(counter.after) == count + 1,
+      check(number(counter.key, counter.before) == count && number(counter.key, counter.after) == count + 1,
             "a write is lost or doubled");
       ++count;
       std::int64_t moved = 0;
       for (const auto& [key, before, after] : write->changes)
-        moved += key[prefix.size()] == 'a' ? number(after) - number(before) : 0;
+        moved += key.starts_with(accounts) ? number(key, after) - number(key, before) : 0;
       check(moved == 0, "a write is not whole");
     }
   }

@@ -1,20 +1,35 @@
 // The book of benchmarks/find.py. Each account has 30 lasting positions, and at times one more.
 //
-// A value starts with three int64s: a quantity, its key's digits as a number, and 1 if it is lasting. Every
-// write keeps an account's quantities summing to zero. So an answer that lacks a key, has one too many, or
-// mixes two states does not pass.
+// A record starts with three integers: a quantity, its key's digits as a number, and 1 if it is lasting.
+// Every write keeps an account's quantities summing to zero. So an answer that lacks a key, has one too many,
+// or mixes two states does not pass.
 #pragma once
 
 #include <chrono>
 #include <cmath>
 #include <cstdint>
+#include <cstring>
 #include <random>
+#include <stdexcept>
 #include <string>
+#include <string_view>
 
 using Clock = std::chrono::steady_clock;
 
 constexpr int kPositions = 30;
 constexpr int kCommonInstruments = 10;  // A tenth of the accounts hold each.
+
+constexpr std::string_view kFields = "quantity INT tag INT lasting INT rest BYTES";
+
+// The finders time pages of stored bytes, and unpack those afterwards.
+struct Numbers {
+  explicit Numbers(std::string_view record) {
+    if (record.size() < sizeof *this) throw std::runtime_error("a record is too short");
+    std::memcpy(static_cast<void*>(this), record.data(), sizeof *this);
+  }
+
+  std::int64_t quantity, tag, lasting;
+};
 
 inline std::string digits(std::int64_t number, std::size_t width) {
   std::string text = std::to_string(number);

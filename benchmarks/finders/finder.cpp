@@ -56,11 +56,12 @@ Clock::duration find_all(const auto& find, bool is_account, const std::string& p
     has_more = !page.is_served() || page.has_more();
     for (std::size_t at = 0; at < page.size(); last = page.key(at++)) {
       const std::string account(page.key(at).substr(4, 7)), instrument(page.key(at).substr(12));
+      const Numbers numbers(page.value(at));
       expect(page.key(at) > last && (is_account ? account : instrument) == part &&
-                 std::stoll(account + instrument) == tidecast::int64_at(page.value(at), 8),
+                 std::stoll(account + instrument) == numbers.tag,
              page.key(at));
-      sum += tidecast::int64_at(page.value(at));
-      lasting -= tidecast::int64_at(page.value(at), 16);
+      sum += numbers.quantity;
+      lasting -= numbers.lasting;
     }
   }
   expect(lasting == 0 && (sum == 0 || !is_account), part);

@@ -1,7 +1,5 @@
 // Loads the book, and from the end of its input trades until it is killed. It prints how many writes were
 // answered in each second. usage: market SERVER ACCOUNTS VALUE_BYTES WRITES_PER_SECOND
-#include <array>
-#include <cstring>
 #include <iostream>
 #include <tidecast/client.hpp>
 #include <utility>
@@ -22,12 +20,11 @@ struct Position {
         is_lasting(slot != kPositions) {}
 
   std::string key() const { return "pos:" + digits(account, 7) + ":" + digits(instrument, 6); }
-  std::string first_value(std::size_t size) const {
-    const std::array<std::int64_t, 3> fields{is_lasting ? 0 : kLot, account * 1'000'000 + instrument,
-                                             is_lasting};
-    std::string value(std::max(size, sizeof fields), '.');
-    std::memcpy(value.data(), fields.data(), sizeof fields);
-    return value;
+  tidecast::Write& open(tidecast::Write& write, std::string_view rest) const {
+    return write.put_fields(key(), {{"quantity", is_lasting ? 0 : kLot},
+                                    {"tag", account * 1'000'000 + instrument},
+                                    {"lasting", is_lasting ? 1 : 0},
+                                    {"rest", rest}});
   }
 
   std::int64_t account, instrument;
@@ -43,15 +40,16 @@ void expect_applied(const tidecast::Outcome& outcome) {
 int main(int /*argc*/, char** argv) {
   tidecast::Client client({.servers = {argv[1]}, .name = "market", .timeout = std::chrono::seconds(60)});
   const std::int64_t accounts = std::stoll(argv[2]);
-  const std::size_t value_bytes = std::stoull(argv[3]);
+  const std::string rest(std::max<std::size_t>(std::stoull(argv[3]), sizeof(Numbers)) - sizeof(Numbers), '.');
   const double rate = std::stod(argv[4]);
+  client.declare("pos:?:?", kFields);
   tidecast::Write write;
   for (std::int64_t step = 0, keys = accounts * kPositions; step < keys;) {
     write.clear();
     for (int put = 0; put < kPositions; ++put) {
       const std::int64_t index = step++ * 2'654'435'761 % keys;
       const Position position(index / kPositions, index % kPositions);
-      write.put(position.key(), position.first_value(value_bytes));
+      position.open(write, rest);
     }
     client.submit(write);
     while (client.pending() > (step < keys ? 2000 : 0)) expect_applied(client.next());
@@ -69,11 +67,11 @@ int main(int /*argc*/, char** argv) {
       const std::int64_t account = draw_account(random, accounts);
       const auto any_key = [&] { return Position(account, static_cast<int>(random() % kPositions)).key(); };
       if (const Position passing(account, kPositions); sent % 10 != 0) {
-        write.clear().add(any_key(), 0, sent % 100).add(any_key(), 0, -(sent % 100));
+        write.clear().add(any_key(), "quantity", sent % 100).add(any_key(), "quantity", -(sent % 100));
       } else if (is_open[account].flip(); is_open[account]) {
-        write.clear().put(passing.key(), passing.first_value(value_bytes)).add(any_key(), 0, -kLot);
+        passing.open(write.clear(), rest).add(any_key(), "quantity", -kLot);
       } else {
-        write.clear().remove(passing.key()).add(any_key(), 0, kLot);
+        write.clear().remove(passing.key()).add(any_key(), "quantity", kLot);
       }
       client.submit(write);
     }
