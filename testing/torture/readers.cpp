@@ -51,6 +51,7 @@ class Habits {
     return {with_ranges ? Question::Form::ranges : Question::Form::keys, after(),
             draw_read(random_, run_.sessions, with_ranges)};
   }
+  std::vector<Part> fields() { return draw_fields(random_, run_.order_fields); }
   std::uint64_t after() {
     const double dice = random_.fraction();
     if (dice < 0.6) return 0;
@@ -183,6 +184,41 @@ void read_batch(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Reader
   if (refused != 0) lane.add({{.kind = Kind::refusals, .detail = refused}});
 }
 
+// What a read of the field's range would give.
+std::string stored_bytes(const FieldValue& value, const Part& part) {
+  if (!value) return "";
+  if (value.type == FieldValue::Type::integer) return value_from(value.number, sizeof value.number);
+  std::string bytes(value.data);
+  if (value.type == FieldValue::Type::text && bytes.size() < part.length) bytes.resize(part.length);
+  return bytes;
+}
+
+void read_by_name(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Reader& reader) {
+  const std::vector<Part> parts = habits.fields();
+  const std::string key = key_name(run.name, parts.front().key);
+  std::vector<tidecast::Field> fields;
+  fields.reserve(parts.size());
+  for (const Part& part : parts) fields.push_back({key, kOrderLayout.field_at(part.offset).name});
+  Operation read{{.kind = Kind::read, .node = node, .local = 1, .sent = lane.open()}};
+  const FieldReading reading = reader.read_fields(fields);
+  read.done = Clock::now();
+  // The last field may have been added within the staleness bound.
+  const bool may_be_new = parts.back().offset >= kOrderLayout.fields[kOrderLayout.required].offset;
+  if (reading.refusal == Refusal::invalid && !(reading.reason == "no_field" && may_be_new))
+    return lane.add(
+        complaint(Promise::protocol, fmt::format("a read of fields was refused as {}", reading.reason)));
+  if (!reading) return lane.add({{.kind = Kind::refusals, .detail = 1}});
+  read.sequence = reading.sequence;
+  for (std::size_t at = 0; at < parts.size(); ++at) {
+    const bool is_missing = !reading.fields[0] && !reading.fields[at];
+    read.sightings.push_back(is_missing
+                                 ? Sighting{parts[at]}
+                                 : Sighting::of(parts[at], stored_bytes(reading.fields[at], parts[at])));
+  }
+  lane.add(std::move(read));
+  ++run.tally.named_reads;
+}
+
 }  // namespace
 
 void read_over_resp(Run& run, std::uint64_t seed, Haunt haunt, const std::stop_token& stop) {
@@ -217,6 +253,7 @@ void read_locally(Run& run, std::uint64_t seed, const std::stop_token& stop) {
     const std::uint16_t node = habits.node(kHaunts.at(turn % kHaunts.size()));
     readers[node].set_patience(std::min(habits.patience(), 200us));
     read_batch(run, lane, habits, node, readers[node]);
+    read_by_name(run, lane, habits, node, readers[node]);
     lane.settle();
     std::this_thread::sleep_for(100us);
   }

@@ -41,12 +41,12 @@ struct Tally {
     return fmt::format(
         "{} reads on the primary, {} listings on the primary, {} exports, {} backups\n"
         "  {} feeds from a snapshot, {} feeds from a file, {} reads of a mirror, {} pages of groups\n"
-        "  {} fields added to a layout, {} writes of orders, {} refusals at an order\n"
+        "  {} fields added to a layout, {} writes of orders, {} refusals at an order, {} reads by name\n"
         "  {} writes were answered NOTPRIMARY, and {} UNKNOWN",
         reads_on_primary.load(), listings_on_primary.load(), exports.load(), backups.load(),
         feeds_begun.load(), feeds_resumed.load(), mirror_reads.load(), group_pages.load(),
-        fields_added.load(), order_writes.load(), order_refusals.load(), told_not_primary.load(),
-        told_unknown.load());
+        fields_added.load(), order_writes.load(), order_refusals.load(), named_reads.load(),
+        told_not_primary.load(), told_unknown.load());
   }
 
   Count reads_on_primary = 0;
@@ -60,6 +60,7 @@ struct Tally {
   Count fields_added = 0;
   Count order_writes = 0;
   Count order_refusals = 0;
+  Count named_reads = 0;
   Count told_not_primary = 0;
   Count told_unknown = 0;
 };

@@ -279,6 +279,14 @@ std::vector<Part> draw_hottest(Random& random) {
   return parts;
 }
 
+std::vector<Part> draw_fields(Random& random, std::uint32_t order_fields) {
+  const Key key = any_order(random);
+  std::vector<Part> parts;
+  for (const Field& field : fields_in(key, 1 | below(random, first_fields(order_fields) + 1)))
+    parts.push_back({key, field.offset, field.size});
+  return parts;
+}
+
 std::vector<Part> draw_integers(Random& random) {
   std::vector<Part> parts{{kFirstLimit + skewed(random, kLimits), 0, sizeof(std::int64_t)}};
   const Field& field = Orders(random, kOrderLayout.required).any_integer_field();

@@ -16,5 +16,7 @@ std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ra
 std::vector<Part> draw_hottest(Random& random);
 // The integers of a book, a limit and an order.
 std::vector<Part> draw_integers(Random& random);
+// An order's first field, and some of its first `order_fields`.
+std::vector<Part> draw_fields(Random& random, std::uint32_t order_fields);
 
 }  // namespace tidecast::torture
