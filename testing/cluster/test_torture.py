@@ -50,7 +50,7 @@ def test_no_promise_breaks_under_faults(start_lab, link, seed):
     for checked in ("by the local reader", "reads of ranges", "listings", "claims of one name",
                     "reads on the primary", "listings on the primary", "exports", "backups",
                     "writes from feeds", "feeds from a file", "reads of a mirror", "pages of groups",
-                    "fields added", "writes of orders", "refusals at an order", "reads by name"):
+                    "longer layouts", "writes of orders", "refusals at an order", "reads by name"):
         assert int(re.search(rf"(\d+) {checked}", report)[1]) > 0
     assert int(re.search(r"(\d+) primaries", report)[1]) > 1
     lab.converge()

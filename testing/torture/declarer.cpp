@@ -51,7 +51,7 @@ void add_fields(Run& run, std::uint64_t seed, const std::stop_token& stop) {
     if (reply->type != ':')
       return lane.add(complaint(Promise::protocol, "a longer layout got " + reply->describe()));
     run.order_fields = count;
-    ++run.tally.fields_added;
+    ++run.tally.longer_layouts;
   }
 }
 

@@ -41,11 +41,11 @@ struct Tally {
     return fmt::format(
         "{} reads on the primary, {} listings on the primary, {} exports, {} backups\n"
         "  {} feeds from a snapshot, {} feeds from a file, {} reads of a mirror, {} pages of groups\n"
-        "  {} fields added to a layout, {} writes of orders, {} refusals at an order, {} reads by name\n"
+        "  {} longer layouts declared, {} writes of orders, {} refusals at an order, {} reads by name\n"
         "  {} writes were answered NOTPRIMARY, and {} UNKNOWN",
         reads_on_primary.load(), listings_on_primary.load(), exports.load(), backups.load(),
         feeds_begun.load(), feeds_resumed.load(), mirror_reads.load(), group_pages.load(),
-        fields_added.load(), order_writes.load(), order_refusals.load(), named_reads.load(),
+        longer_layouts.load(), order_writes.load(), order_refusals.load(), named_reads.load(),
         told_not_primary.load(), told_unknown.load());
   }
 
@@ -57,7 +57,7 @@ struct Tally {
   Count feeds_resumed = 0;
   Count mirror_reads = 0;
   Count group_pages = 0;
-  Count fields_added = 0;
+  Count longer_layouts = 0;
   Count order_writes = 0;
   Count order_refusals = 0;
   Count named_reads = 0;
