@@ -48,6 +48,17 @@ The two failures:
 - **Seed 901, `survives`.** Under ThreadSanitizer, a node exited with 66 after `SIGTERM`, for a race between the logger's
   destructor and spdlog's thread. It is probably false, since that library is not instrumented.
 
+## Layouts
+
+Since 0.9.0, guards and sums take only declared integers, so the clauses on integers at any offset of a raw record had to go.
+
+- **Runs share three layouts**, such as `torture:?:?:order`. Layouts of each run's own would keep the keys' old names, but a run that fails or is killed
+  would leave them behind, and a cluster holds 256. The price is that only a cluster's first run really adds fields. Later runs send the same declarations, which change nothing.
+- **The layout's name ends the key.** A pattern matches whole parts, while listings and feeds choose keys by the first digits of their numbers. With the name last, one prefix still spans records of every kind.
+- **Orders replace the raw integers.** Their 15 fields are integers, texts and bytes, mostly unaligned. Six are added during the run, and half of the later whole records leave out a random number of those,
+  so sums and guards still meet values that are too short. Sums still leave the range. A stored integer can no longer be text, and a write that tries it gets `ERR` and takes no `ONCE` number, so the torture sends none.
+- The checker packs fields itself, from a table of its own, also to turn an export's named fields back into bytes.
+
 ## Wrong guesses, and what is not shown
 
 - With at most 96 writes a batch, `--writes 1000000` gave 44,000 a second, since each batch waits for a sync. Batches now
