@@ -25,7 +25,7 @@ The node's thread thus goes on, and K993's deadline deals with the thread that h
 
 ## Test
 
-`StalledWriter.HoldsUpNoTurnAtTheArrears` stops a writer at 1,000 chance places, and then checks the groups. Both its cases failed without the fix.
+`StalledWriter.HoldsUpNoTurnAtTheArrears` stops a writer at 5,000 chance places, allows the turns at each 200 ms, and then checks the groups. Both its cases failed without the fix.
 It replaces a marked test with one such writer, which took 38 s once it passed. A stop seldom falls within the pool's lock, so `Pool.IsNotWaitedForByAThreadThatClaimsIt` covers that.
 No test stalls a thread of a real node among the groups.
 

@@ -54,14 +54,17 @@ TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
     }
   });
   std::atomic<bool> wants_turns = false;
+  Duration took{};  // The last turns, without the wait for their thread to wake.
   std::jthread node([&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); usleep(20)) {
       if (!wants_turns) continue;
+      const Instant began = Clock::now();
       for (int turn = 0; turn < 4; ++turn) book->table.give_annex_a_turn(now += 1s);
+      took = Clock::now() - began;
       wants_turns = false;
     }
   });
-  for (int tries = 0; tries < 1000; ++tries) {
+  for (int tries = 0; tries < 5000; ++tries) {
     is_held = true;
     pthread_kill(writer.native_handle(), SIGUSR1);
     await(has_stopped, true);
@@ -71,6 +74,7 @@ TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
     is_held = false;
     await(has_stopped, false);
     ASSERT_TRUE(has_ended);
+    ASSERT_LT(took, 200ms);
   }
   writer = {};
   node = {};
