@@ -1,12 +1,16 @@
 // A pre-trade risk check. It reads "ACCOUNT AMOUNT" lines, and prints APPROVE or BLOCK for each.
-// Any doubt blocks the trade. The values of limit:ACCOUNT and exposure:ACCOUNT are int64s, not text: store
-// them with `tidecast write PUTINT limit:42 10000000`, or import them from a `value_int64` column.
+// Any doubt blocks the trade. It needs the first two of these layouts, and the others for what follows:
 //
-// An account that has a gross_limit:ACCOUNT is also checked against all its positions, which are the int64s
-// of position:ACCOUNT:INSTRUMENT, as position_keeper.py books them. For that, some node needs `find.patterns
-// = ["position:?:*"]`.
+//   LAYOUT account:? limit INT exposure INT
+//   LAYOUT gross_limit:? INT
+//   LAYOUT position:?:* INT
+//   LAYOUT mark:? INT
+//
+// An account that has a gross_limit:ACCOUNT is also checked against each position:ACCOUNT:INSTRUMENT, as
+// position_keeper.py books them. For that, some node needs `find.patterns = ["position:?:*"]`.
 //
 // It logs in as `tidecast` commands do, with TIDECAST_USER, TIDECAST_PASSWORD_FILE and TIDECAST_TLS_CA.
+#include <array>
 #include <charconv>
 #include <cstdlib>
 #include <fstream>
@@ -35,12 +39,12 @@ tidecast::ClientOptions options_for(const std::string& server, const std::string
 std::optional<std::string> check_positions(tidecast::Reader& reader, tidecast::Client& client,
                                            const std::string& account, std::int64_t room,
                                            tidecast::SequenceNumber after) {
-  tidecast::GroupPage positions = reader.find("position:?:*", {account}, {}, after);
-  if (!positions) positions = client.find("position:?:*", {account}, {}, after);
+  tidecast::RecordPage positions = reader.find_records("position:?:*", {account}, {}, after);
+  if (!positions) positions = client.find_records("position:?:*", {account}, {}, after);
   if (!positions) return "refused: " + std::string(positions.reason);
   if (!positions.cursor.empty()) return "too many positions to read at once";
-  for (const auto& value : positions.values) {
-    const std::int64_t position = tidecast::int64_at(value.value_or(""));
+  for (const tidecast::Record& record : positions.records) {
+    const std::int64_t position = record["value"].integer();
     if (position > room || position < -room) return "over the gross limit";
     room -= std::abs(position);
   }
@@ -51,23 +55,20 @@ std::optional<std::string> check_positions(tidecast::Reader& reader, tidecast::C
 std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& client,
                                  const std::string& account, std::int64_t amount) try {
   if (amount <= 0) return "the amount is not positive";
-  const std::string limit_key = "limit:" + account;
-  const std::string exposure_key = "exposure:" + account;
-  const std::string gross_key = "gross_limit:" + account;
+  const std::string key = "account:" + account, gross_key = "gross_limit:" + account;
+  const std::array<tidecast::Field, 3> fields{{{key, "limit"}, {key, "exposure"}, {gross_key}}};
 
   // The local read turns most bad trades away without a round trip.
-  tidecast::Reading reading = reader.read_after(client.sequence(), {limit_key, exposure_key, gross_key});
+  tidecast::FieldReading reading = reader.read_fields_after(client.sequence(), fields);
   // A refusal says nothing about the account, only that this node cannot prove that it is fresh. Never use an
   // earlier value instead. Ask the other nodes, which costs a round trip, and block if they refuse too.
-  if (!reading) reading = client.read({limit_key, exposure_key, gross_key});
+  if (!reading) reading = client.read_fields(fields);
   if (!reading) return "refused: " + std::string(reading.reason);
-  const auto limit_value = reading.values[0];
-  const auto exposure_value = reading.values[1];
-  if (!limit_value || !exposure_value) return "unknown account";
-  const std::int64_t limit = tidecast::int64_at(*limit_value);
-  if (amount > limit || tidecast::int64_at(*exposure_value) > limit - amount) return "over the limit";
-  if (const auto gross_value = reading.values[2]) {
-    const std::int64_t gross_limit = tidecast::int64_at(*gross_value);
+  if (!reading.fields[0]) return "unknown account";
+  const std::int64_t limit = reading.fields[0].integer();
+  if (amount > limit || reading.fields[1].integer() > limit - amount) return "over the limit";
+  if (reading.fields[2]) {
+    const std::int64_t gross_limit = reading.fields[2].integer();
     if (amount > gross_limit) return "over the gross limit";
     if (auto objection = check_positions(reader, client, account, gross_limit - amount, reading.sequence))
       return objection;
@@ -76,13 +77,13 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
   // Another desk may have read the same headroom, or the limit may have been lowered since, so only the
   // guarded write approves.
   const tidecast::Outcome outcome =
-      client.write(tidecast::Write().add(exposure_key, 0, amount).at_most_key(exposure_key, 0, limit_key, 0));
+      client.write(tidecast::Write().add(key, "exposure", amount).at_most_key(key, "exposure", key, "limit"));
   if (outcome.status == tidecast::Outcome::Status::fenced) throw std::runtime_error(outcome.reason);
   if (outcome.status == tidecast::Outcome::Status::unknown) return "may be reserved: " + outcome.reason;
   if (!outcome) return "not reserved: " + outcome.reason;
   return std::nullopt;
 } catch (const std::logic_error& error) {
-  return error.what();  // From int64_at: one account's value is text, or too short.
+  return error.what();  // A field is missing, or is no integer.
 }
 
 // A node is fresh if it has what the primary has. Fills that are still waiting in their feed's client show
@@ -91,12 +92,11 @@ std::optional<std::string> check_feed(tidecast::Reader& reader, tidecast::Client
                                       const std::string& feed) try {
   constexpr std::int64_t kMostAgeUs = 1'000'000;
   const std::string key = "mark:" + feed;
-  tidecast::Reading reading = reader.read({key});
-  if (!reading) reading = client.read({key});
+  tidecast::FieldReading reading = reader.read_fields({{key}});
+  if (!reading) reading = client.read_fields({{key}});
   if (!reading) return "refused: " + std::string(reading.reason);
-  const auto value = reading.values[0];
-  if (!value) return "feed " + feed + " has no mark";
-  const std::int64_t mark_us = tidecast::int64_at(*value);
+  if (!reading.fields[0]) return "feed " + feed + " has no mark";
+  const std::int64_t mark_us = reading.fields[0].integer();
   const std::int64_t now_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   if (mark_us < now_us - kMostAgeUs) return "feed " + feed + " is late";

@@ -50,9 +50,7 @@ void ChangeNames::fetch() {
 
 Record ChangeNames::record(const Change& change) {
   if (!is_current_) fetch();
-  const layouts::Layout* const layout = layouts::active_before(fields_.layouts(), change.key, write_.value);
-  if (change.kind == Change::Kind::patch) return Record::of_patch(layout, change.offset, change.bytes);
-  return {layout, change.kind == Change::Kind::put ? std::optional(change.bytes) : std::nullopt};
+  return layouts::record_of(fields_.layouts(), write_.value, change);
 }
 
 }  // namespace tidecast::client

@@ -4,7 +4,7 @@
 
 #include "base/types.hpp"
 #include "layouts/layouts.hpp"
-#include "tidecast/reader.hpp"
+#include "tidecast/feed.hpp"
 
 namespace tidecast::layouts {
 
@@ -30,9 +30,11 @@ inline const Layout* active_at(const Layouts& layouts, std::string_view key,
   return layout && layout->is_active && layout->since <= number ? layout : nullptr;
 }
 
-// Of a change in the write with that number.
-inline const Layout* active_before(const Layouts& layouts, std::string_view key, std::uint64_t write) {
-  return active_at(layouts, key, write - 1);
+// The fields that a change sets in the write with that number, by such layouts.
+inline Record record_of(const Layouts& layouts, std::uint64_t write, const Change& change) {
+  const Layout* const layout = active_at(layouts, change.key, write - 1);
+  if (change.kind == Change::Kind::patch) return Record::of_patch(layout, change.offset, change.bytes);
+  return {layout, change.kind == Change::Kind::put ? std::optional(change.bytes) : std::nullopt};
 }
 
 // Reads fields by name from anything that reads ranges. For one thread.

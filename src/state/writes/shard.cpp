@@ -103,7 +103,7 @@ void Shard::pick() {
   next.late_keys = 0;
   for (const Draft::Slot& slot : slots.subspan(early)) next.late_keys |= bit_of(slot);
   next.count = count;
-  next.keys.begin({slots, all.bytes, all.compactions});
+  next.keys.begin({slots, all.bytes, all.compactions, 0, all.layouts});
   lookahead_.aim_at(slots, all.bytes.data());
   ++picked_;
 }

@@ -44,4 +44,23 @@ bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value, 
   return true;
 }
 
+bool widen_to_fields(const layouts::Layout& layout, std::size_t size, std::vector<Span>& spans) {
+  const auto unit_over = [&](std::uint32_t byte) -> Span {
+    const layouts::Field* const field = layout.field_over(byte);
+    if (!field || field->type == layouts::Type::bytes) return {byte, 1};
+    return {field->offset, std::min<std::uint32_t>(field->size, size - field->offset)};
+  };
+  if (spans.front().size == 0) return true;
+  std::size_t kept = 0, cost = 0;
+  for (const Span span : spans) {
+    const Span last = unit_over(span.offset + span.size - 1);
+    const std::uint32_t from = unit_over(span.offset).offset;
+    if (kept == 0 || from > spans[kept - 1].offset + spans[kept - 1].size) spans[kept++].offset = from;
+    spans[kept - 1].size = last.offset + last.size - spans[kept - 1].offset;
+  }
+  spans.resize(kept);
+  for (const Span span : spans) cost += kSpanCost + span.size;
+  return cost < size;
+}
+
 }  // namespace tidecast::writes

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "layouts/layout.hpp"
 
 namespace tidecast::writes {
 
@@ -28,5 +29,9 @@ constexpr bool may_be_spans(std::size_t old_size, std::size_t new_size) {
 // gives one empty span.
 [[nodiscard]] bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value,
                                       std::vector<Span>& spans);
+
+// Makes those spans of a record cover its integers and text whole, since a feed could not name part of one.
+// False if they then cost more than the record.
+[[nodiscard]] bool widen_to_fields(const layouts::Layout& layout, std::size_t size, std::vector<Span>& spans);
 
 }  // namespace tidecast::writes
