@@ -177,12 +177,18 @@ def test_only_the_given_authority_is_trusted(lab, workload, files, port, tmp_pat
     assert result.returncode == 1 and "self-signed certificate" in result.stderr
 
 
+def open_accounts(client, limits):
+    """Declares the layouts that risk_check needs. Returns the number of the last write."""
+    client.declare("account:? limit INT exposure INT", "gross_limit:? INT", "position:?:* INT", "mark:? INT")
+    return client.pipeline(("PUTFIELDS", f"account:{account}", 2, "limit", limit, "exposure", 0)
+                           for account, limit in limits.items())[-1]
+
+
 def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cpp, spawn):
     def desk(node, name):
         return spawn(cpp / "examples/build/risk_check", lab.node(node)["table"], lab.address(node), name)
 
-    number = lab.client().call("WRITE", "PUT", "limit:7", int64(1000), "PUT", "exposure:7", int64(0))
-    lab.converge(number)
+    lab.converge(open_accounts(lab.client(), {7: 1000}))
     desks = [desk(node, f"desk-{node}") for node in (4, 5, 6)]
     for each in desks:
         each.stdin.write("7 7\n" * 200 + "7 -5\n8 1\n")
@@ -190,8 +196,8 @@ def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cp
     answers = Counter(line for each in desks for line in each.communicate(timeout=120)[0].splitlines())
     assert answers["APPROVE"] == 1000 // 7 and answers.total() == 606, answers
     assert answers["BLOCK the amount is not positive"] == 3 and answers["BLOCK unknown account"] == 3
-    number, exposure = lab.read(lab.primary(), "exposure:7")
-    assert exposure == int64(994)
+    number, account = lab.read(lab.primary(), "account:7")
+    assert account == int64(1000, 994)
 
     lab.run("partition", 6)
     eventually(lambda: str(lab.info(6)["serving"]) == "0")
@@ -208,10 +214,10 @@ def test_a_risk_check_adds_up_the_positions_that_the_keeper_books(start_lab, cpp
         return desk.communicate(lines, timeout=60)[0].splitlines()
 
     lab = start_lab(5, settings={"5:find.patterns": '["position:?:*"]'})
-    limits = {"limit:7": 10**6, "exposure:7": 0, "gross_limit:7": 1000}
+    open_accounts(lab.client(), {7: 10**6})
     run(*python, ROOT / "clients/examples/position_keeper.py", lab.address(5), "keeper", "/dev/stdin",
         input="7 a 600\n7 b -300\n70 a 5000\n")
-    lab.converge(lab.client().pipeline([("PUTINT", *pair) for pair in limits.items()])[-1])
+    lab.converge(lab.client().call("PUTINT", "gross_limit:7", 1000))
     lab.read(5, "limit:7")
     for node in (5, 4):
         assert answers(node, "7 100\n7 101\n") == ["APPROVE", "BLOCK over the gross limit"]
@@ -227,16 +233,17 @@ def test_a_risk_check_blocks_on_a_limit_that_is_text_and_stops_once_fenced(lab, 
         desk.stdin.flush()
         return desk.stdout.readline()
 
-    lab.converge(lab.client().call("WRITE", "PUT", "limit:1", "10000000", "PUTINT", "exposure:1", 0,
-                                   "PUTINT", "limit:2", 1000, "PUTINT", "exposure:2", 0))
+    lab.converge(lab.client().call("PUT", "account:1", "1000000000000000"))
     program = cpp / "examples/build/risk_check"
     older, newer = (spawn(program, lab.node(node)["table"], lab.address(node), "desk") for node in (5, 6))
-    assert answer(older, "1 999999999999999").startswith("BLOCK the value at that offset is text")
+    assert answer(older, "1 999999999999999").startswith("BLOCK refused: no_layout")
+    lab.client().call("REMOVE", "account:1")
+    lab.converge(open_accounts(lab.client(), {2: 1000}))
     for line in ("2 1,000,000", "2 5e6", "2 2_500", "2 1 000", "2 1.5", "2", "2 99999999999999999999"):
         assert answer(older, line).startswith("BLOCK expected ACCOUNT AMOUNT")
     assert answer(older, "2 1") == answer(newer, "2 400") == "APPROVE\n"
     assert answer(older, "2 400").startswith("BLOCK FENCED") and older.wait(60) == 1
-    assert lab.read(lab.primary(), "exposure:2")[1] == int64(401)
+    assert lab.read(lab.primary(), "account:2")[1] == int64(1000, 401)
 
 
 def test_a_risk_check_needs_a_recent_mark_from_each_feed(lab, cpp, spawn):
@@ -249,7 +256,7 @@ def test_a_risk_check_needs_a_recent_mark_from_each_feed(lab, cpp, spawn):
         return desk.stdout.readline().strip()
 
     writer = lab.client()
-    lab.converge(writer.call("WRITE", "PUTINT", "limit:1", 1000, "PUTINT", "exposure:1", 0))
+    lab.converge(open_accounts(writer, {1: 1000}))
     desk = spawn(cpp / "examples/build/risk_check", lab.node(5)["table"], lab.address(5), "desk", "a", "b")
     eventually(lambda: answer(a=0) == "BLOCK feed b has no mark")
     eventually(lambda: answer(a=0, b=0) == "APPROVE")

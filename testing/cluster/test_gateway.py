@@ -10,7 +10,7 @@ from deployed import Deployed
 from harness import NEEDS_ROOT, eventually, run
 from resp_client import int64
 from test_bindings import JNA, ROOT, WITH_LIBRARY
-from test_clients import await_requests, cpp, spawn  # noqa: F401 (fixtures)
+from test_clients import await_requests, cpp, open_accounts, spawn  # noqa: F401 (fixtures)
 from test_clients_shared import PROGRAMS
 
 # It prints the value of each key that it is given, or the refusal. Its silence outlasts the test.
@@ -104,7 +104,7 @@ def test_the_examples_log_in_to_a_deployed_cluster(cpp, tmp_path):  # noqa: F811
                  "TIDECAST_PASSWORD_FILE": str(from_windows),
                  "TIDECAST_TLS_CA": str(cluster.site / "ca.pem")}
         server, primary = f"{cluster.ip(5)}:7400", cluster.client(0, "writer")
-        number = primary.call("WRITE", "PUTINT", "limit:7", 10, "PUTINT", "exposure:7", 0)
+        number = open_accounts(primary, {7: 10})
         eventually(lambda: cluster.client(5).call("READAFTER", number, "k"))
         desk = (cpp / "examples/build/risk_check", cluster.etc(5) / "../var/table", server, "desk")
         assert run(*desk, input="7 6\n7 6\n", env=login).stdout == "APPROVE\nBLOCK over the limit\n"
@@ -114,8 +114,8 @@ def test_the_examples_log_in_to_a_deployed_cluster(cpp, tmp_path):  # noqa: F811
         (tmp_path / "fills").write_text("7 A 5\n7 A -2\n")
         run(sys.executable, "-B", ROOT / "clients/examples/position_keeper.py", server, "keeper",
             tmp_path / "fills", env=login)
-        reading = eventually(lambda: primary.call("READ", "position:7:A", "exposure:7"))
-        assert reading[1:] == [int64(3), int64(6)]
+        reading = eventually(lambda: primary.call("READ", "position:7:A", "account:7"))
+        assert reading[1:] == [int64(3), int64(10, 6)]
 
 
 def test_hello_gives_the_role_and_a_version_that_stackexchange_redis_accepts(lab):

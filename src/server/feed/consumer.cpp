@@ -31,10 +31,20 @@ Consumer::Step Consumer::advance(const Moment& moment, std::size_t room) try {
   desk_.output.reset(room);
   return take_step(moment);
 } catch (const Error&) {
+  give_up();
+  throw;
+}
+
+void Consumer::hold_back(const Moment& moment) {
+  if (moment.now < pending_->last_current + kGrace) return;
+  give_up();
+  fail("STALE {} {}", moment.newest ? "loading" : moment.reason, moment.age_us);
+}
+
+void Consumer::give_up() {
   ticket_.reset();
   pending_.reset();
   ++desk_.service.counters().refusals;
-  throw;
 }
 
 Cursor Consumer::finish() {

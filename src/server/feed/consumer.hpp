@@ -57,6 +57,8 @@ class Consumer {
   void begin(Request request, Instant now);
   // `room` is about how many bytes the reply may have.
   Step advance(const Moment& moment, std::size_t room);
+  // In place of finish(), if the node lacks something else that the reply needs. Throws STALE in the end.
+  void hold_back(const Moment& moment);
   // Returns the reply's cursor.
   Cursor finish();
 
@@ -82,6 +84,7 @@ class Consumer {
   };
 
   Step take_step(const Moment& moment);
+  void give_up();
   void start_at(Sequence after);
   Step read(Instant now);
   Order order() const;

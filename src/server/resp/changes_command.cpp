@@ -1,5 +1,6 @@
 // CHANGES: its words and its reply. What it gives, and when, is up to feed::Consumer.
 #include "resp/connection.hpp"
+#include "resp/plain.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -60,29 +61,43 @@ Options parse_options(Words words) {
   return options;
 }
 
-void spread_change(Bytes& packed, Encoder& out) {
+Change take_change(Bytes& packed) {
+  const auto [kind, key_size, offset, size] = take<PackedChange>(packed).value();
+  const std::string_view both = to_text(packed.first(key_size + size));
+  packed = packed.subspan(both.size());
+  return {static_cast<Change::Kind>(kind), offset, both.substr(0, key_size), both.substr(key_size)};
+}
+
+void spread_change(const Change& change, Encoder& out) {
   constexpr std::array<std::string_view, 3> kStarts{"*3\r\n$3\r\nput\r\n", "*4\r\n$5\r\npatch\r\n",
                                                     "*2\r\n$6\r\nremove\r\n"};
-  const PackedChange change = take<PackedChange>(packed).value();
-  out.encoded(kStarts[change.kind]);
-  out.bulk(to_text(packed.first(change.key_size)));
-  if (change.kind == PackedChange::patch) out.integer(change.offset);
-  if (change.kind != PackedChange::remove) out.bulk(to_text(packed.subspan(change.key_size, change.size)));
-  packed = packed.subspan(change.key_size + change.size);
+  out.encoded(kStarts[static_cast<int>(change.kind)]);
+  out.bulk(change.key);
+  if (change.kind == Change::Kind::patch) out.integer(change.offset);
+  if (change.kind != Change::Kind::remove) out.bulk(change.bytes);
 }
 
-void check_spread(Bytes packed, Habits habits) {
+// Returns the most that names add to the reply.
+std::size_t check_plain(Bytes packed, const layouts::Layouts& known) {
+  std::size_t overhead = 0;
   while (const auto write = take<PackedWrite>(packed)) {
-    for (Bytes rest = packed.first(write->size); const auto change = take<PackedChange>(rest);) {
-      habits.check_reply(to_text(rest.first(change->key_size)));
-      habits.check_reply(to_text(rest.subspan(change->key_size, change->size)));
-      rest = rest.subspan(change->key_size + change->size);
-    }
+    for (std::size_t left = write->changes; left > 0; --left)
+      overhead += plain::check(known, write->sequence.value, take_change(packed));
+  }
+  return overhead;
+}
+
+Sequence last_of(Bytes packed) {
+  Sequence last;
+  while (const auto write = take<PackedWrite>(packed)) {
+    last = write->sequence;
     packed = packed.subspan(write->size);
   }
+  return last;
 }
 
-void spread(Bytes packed, Encoder& out) {
+// With no layouts it gives stored bytes.
+void spread(Bytes packed, const layouts::Layouts* known, Encoder& out) {
   std::size_t writes = 0;
   for (Bytes rest = packed; const auto write = take<PackedWrite>(rest); ++writes)
     rest = rest.subspan(write->size);
@@ -92,8 +107,21 @@ void spread(Bytes packed, Encoder& out) {
     out.integer(write->sequence.value);
     out.integer(write->unix_us);
     out.array(write->changes);
-    for (std::size_t left = write->changes; left > 0; --left) spread_change(packed, out);
+    for (std::size_t left = write->changes; left > 0; --left) {
+      const Change change = take_change(packed);
+      if (!known || !plain::encode_named(*known, write->sequence.value, change, out))
+        spread_change(change, out);
+    }
   }
+}
+
+// They need not be fresh, only no older than that write.
+bool learn_layouts(Context& context, Sequence write) {
+  const auto read = [&](std::span<const Query> queries) {
+    return context.last_known.read(Instant(), queries);
+  };
+  const Reading reading = context.names.refresh(0, read);
+  return reading && reading.sequence >= write.value;
 }
 
 }  // namespace
@@ -103,12 +131,14 @@ bool Session::begin_changes(Words words) try {
   Options options = parse_options(words.subspan(2));
   if (options.raw) {
     if (!may_copy(role_)) fail("NOPERM CHANGES RAW needs the admin role");
+    require_raw("CHANGES RAW");
     const bool goes_on = std::holds_alternative<feed::Request::Next>(start) && copying_user_ == writer_.user;
     if (!goes_on && !log_command(words)) return false;
     copying_user_ = writer_.user;
   } else {
     copying_user_.reset();
     for (const std::string& prefix : options.prefixes) scope_.check_read_under(prefix);
+    if (options.packed) require_raw("CHANGES PACKED");
   }
   spreads_changes_ = !options.raw && !options.packed;
   consumer_->begin(
@@ -154,26 +184,32 @@ Wait Session::changes(Words words) {
     case feed::Consumer::Step::reply: break;
   }
   const Bytes writes = context_.desk.output.bytes();
-  if (!writer_.connection->has_memory_for_reply(writes.size() * (spreads_changes_ ? kSpreading : 1)))
-    return Wait::memory;
-
-  const Cursor cursor = consumer_->finish();
+  std::size_t size = writes.size() * (spreads_changes_ ? kSpreading : 1);
+  const bool gives_names = !is_raw() && !writes.empty();
+  if (gives_names && !learn_layouts(context_, last_of(writes))) {
+    consumer_->hold_back(moment);
+    return Wait::progress;
+  }
   try {
-    if (habits_.decodes)
-      spreads_changes_ ? check_spread(writes, habits_) : habits_.check_reply(to_text(writes));
+    if (gives_names) size += check_plain(writes, context_.names.layouts());
   } catch (const Error&) {
-    consumer_->forget_place();  // Or NEXT would skip these writes.
+    consumer_.reset();  // So that no NEXT skips these writes.
     throw;
   }
+  if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
+
+  const Cursor cursor = consumer_->finish();
   Encoder out = replies_.next();
   out.array(3);
   out.bulk(to_string(cursor));
   reading ? out.integer(newest.value) : out.nil();
-  spreads_changes_ ? spread(writes, out) : out.bulk(to_text(writes));
+  spreads_changes_ ? spread(writes, gives_names ? &context_.names.layouts() : nullptr, out)
+                   : out.bulk(to_text(writes));
   return Wait::turn;
 }
 
 Wait Session::discards(Words /*words*/) {
+  require_raw("DISCARDS");
   if (!is_confirmed()) return refuse_read(unconfirmed(), 0);
   table::Viewer viewer(context_.table);
   const Reading reading = viewer.read_spans(Clock::now());

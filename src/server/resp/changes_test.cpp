@@ -23,12 +23,12 @@ class Changes : public ServerTest {
 };
 
 TEST_F(Changes, ARequestWaitsForItsOwnPrefixAndHoldsUpNobodyElse) {
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   client.expect("CHANGES NOW\nchanges next prefix halt wait 60000\nCHANGES NEXT WAIT 1\n",
                 reply_to(0) + "*0\r\n");
   log.write({{"other"}});
   log.acknowledge();
-  connect().expect("PING\n", "+PONG\r\n");
+  connect_raw().expect("PING\n", "+PONG\r\n");
   log.write({{"halt"}}, "1", 7000);
   log.acknowledge();
   client.expect("", reply_to(2) + "*1\r\n*3\r\n:2\r\n:7\r\n*1\r\n" + request({"put", "halt", "1"}) +
@@ -36,7 +36,7 @@ TEST_F(Changes, ARequestWaitsForItsOwnPrefixAndHoldsUpNobodyElse) {
 }
 
 TEST_F(Changes, ABadRequestIsExplainedAndNoPipelineGoesOnPastIt) {
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   for (const auto& [words, error] :
        std::vector<std::pair<std::string, std::string>>{{"0", "is no cursor"},
                                                         {"b00c:0", "is no cursor"},
@@ -69,14 +69,14 @@ TEST_F(Changes, StalledConsumersLeaveTheMemoryAndTheCommandsToOthers) {
   while (stalled.size() < 40) {
     // So that their sockets fill at different points of a reply.
     const std::string first = fmt::format("CHANGES 000000000000b00c:{} PACKED\n", 3000 - 6 * stalled.size());
-    stalled.emplace_back(connect()).send(first + repeated("CHANGES 000000000000b00c:0 PACKED\n", 30));
+    stalled.emplace_back(connect_raw()).send(first + repeated("CHANGES 000000000000b00c:0 PACKED\n", 30));
   }
   for (std::uint64_t seen = 0; seen < stalled.size() || seen != log.service.counters().replies;) {
     seen = log.service.counters().replies;
     std::this_thread::sleep_for(100ms);
   }
   const std::string large(kMaxValueBytes, 'v');
-  connect().expect(
+  connect_raw().expect(
       request({"WRITE", "PUT", "a", large, "PUT", "b", large, "PUT", "c", large}) + "HANDOVER 1\n",
       ":1\r\n:1\r\n");
   EXPECT_EQ(node->client_counters.connections_evicted, 0);

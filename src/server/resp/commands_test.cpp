@@ -12,7 +12,7 @@ using testing::StartsWith;
 using Commands = ServerTest;
 
 TEST_F(Commands, WritesAndReadsBinaryValuesInBothProtocols) {
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   const std::string value("a\r\n\0b", 5);
   client.expect(request({"put", "k", value}), ":1\r\n");
   client.expect(request({"Read", "k", "none"}), "*3\r\n:1\r\n$5\r\n" + value + "\r\n$-1\r\n");
@@ -280,7 +280,7 @@ TEST_F(Commands, ASeveredConnectionStillReadsButNeverWrites) {
 }
 
 TEST_F(Commands, QuestionsAndBackgroundCommandsAnswerInOrder) {
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   client.expect(
       "PUT k v\nSNAPSHOT\nHANDOVER 2\nHANDOVER\nSTATEHASH\nNODES\n",
       ":1\r\n$3\r\none\r\n$3\r\ntwo\r\n+OK\r\n:2\r\n-NOTPRIMARY\r\n*2\r\n:7\r\n$16\r\n0000000000000abc\r\n"

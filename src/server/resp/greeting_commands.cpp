@@ -69,8 +69,7 @@ bool Session::renew_role() {
 void Session::set_name(std::string_view name) {
   if (name.size() > kMaxNameBytes) fail("ERR a connection's name is limited to {} bytes", kMaxNameBytes);
   name_ = name;
-  habits_ = librarys_habits_.unless_disowned_in(name_);
-  habits_.decodes &= !asked_for_raw_;
+  has_raw_name_ = name.find("+bytes") != std::string_view::npos;
 }
 
 Wait Session::auth(Words words) {
@@ -115,19 +114,13 @@ Wait Session::hello(Words words) {
 }
 
 Wait Session::client(Words words) {
-  if (is(words[1], "SETINFO") && words.size() == 4) {
-    if (is(words[2], "LIB-NAME")) librarys_habits_ = Habits::of_library(words[3]);
-    habits_ = librarys_habits_.unless_disowned_in(name_);
-    habits_.decodes &= !asked_for_raw_;
-    return reply_ok();
-  }
+  if (is(words[1], "SETINFO") && words.size() == 4) return reply_ok();
   if (is(words[1], "SETNAME") && words.size() == 3) {
     set_name(words[2]);
     return reply_ok();
   }
   if (is(words[1], "RAW") && words.size() == 2) {
     asked_for_raw_ = true;
-    habits_.decodes = false;
     return reply_ok();
   }
   if (is(words[1], "GUARDSEQ") && words.size() == 2) {

@@ -134,6 +134,7 @@ Wait Session::retire(Words words) {
 }
 
 Wait Session::snapshot(Words words) {
+  require_raw("SNAPSHOT");
   const auto send = words.size() == 1           ? &Backend::send_snapshot
                     : is(words[1], "WARM")      ? &Backend::send_warm_snapshot
                     : is(words[1], "LASTKNOWN") ? &Backend::send_last_known
@@ -147,6 +148,7 @@ Wait Session::snapshot(Words words) {
 }
 
 Wait Session::export_keys(Words words) {
+  require_raw("EXPORT");
   const std::vector<std::string> prefixes(words.begin() + 1, words.end());
   for (const std::string& prefix : prefixes) {
     check_key(prefix);

@@ -2,10 +2,10 @@
 #include <thread>
 
 #include "base/books.hpp"
-#include "base/integer.hpp"
 #include "groups/page_end.hpp"
-#include "layouts/field_reader.hpp"
+#include "layouts/record.hpp"
 #include "resp/connection.hpp"
+#include "resp/plain.hpp"
 #include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
@@ -28,36 +28,45 @@ Reader::Ranges whole_values(Words keys, std::vector<Range>& ranges) {
   return ranges;
 }
 
-// With a `length`, the words leave it out.
-Reader::Ranges parse_ranges(Words words, std::vector<Range>& ranges,
-                            std::optional<std::uint32_t> length = {}) {
-  const std::size_t each = length ? 2 : 3;
-  if (words.size() % each != 0)
-    fail("ERR wrong number of arguments: each range is key offset{}", length ? "" : " length");
-  const bool ends_with_version = !length && !words.empty() && words.last(each)[0] == layouts::kLayoutsKey;
-  if (words.size() > each * (kMaxReadKeys + (ends_with_version ? 1 : 0)))
+Reader::Ranges parse_ranges(Words words, std::vector<Range>& ranges) {
+  if (words.size() % 3 != 0) fail("ERR wrong number of arguments: each range is key offset length");
+  const bool ends_with_version = !words.empty() && words.last(3)[0] == layouts::kLayoutsKey;
+  if (words.size() / 3 > kMaxReadKeys + (ends_with_version ? 1 : 0))
     fail("ERR too many ranges: the limit is {} in a read", kMaxReadKeys);
   ranges.clear();
-  for (; !words.empty(); words = words.subspan(each)) {
+  for (; !words.empty(); words = words.subspan(3)) {
     check_key(words[0]);
     Range& range = ranges.emplace_back();
     range.key = words[0];
     range.offset = to_number(words[1], "an offset", 0, UINT32_MAX);
-    range.size = length ? *length : to_number(words[2], "a length", 0, UINT32_MAX);
+    range.size = to_number(words[2], "a length", 0, UINT32_MAX);
   }
   return ranges;
 }
 
-std::int64_t to_integer(std::string_view key, std::string_view bytes) {
-  if (bytes.size() != sizeof(std::int64_t))
-    fail("ERR {} is too short to have an int64 at that offset", quote(key));
-  const auto number = load<std::int64_t>(to_bytes(bytes).data());
-  if (!is_integer(number)) {
-    fail(
-        "ERR {} has {} there, which is text, or else no int64 within 2^53 of zero: store numbers with PUTINT",
-        quote(key), quote(bytes));
+Reader::Fields parse_fields(Words words, const Scope& scope, std::vector<tidecast::Field>& fields) {
+  if (words.size() % 2 != 0) fail("ERR wrong number of arguments: give a field after each key");
+  if (words.size() / 2 > kMaxReadKeys) fail("ERR too many fields: the limit is {} in a read", kMaxReadKeys);
+  fields.clear();
+  for (; !words.empty(); words = words.subspan(2)) {
+    check_key(words[0]);
+    scope.check_read(words[0]);
+    fields.push_back({words[0], words[1]});
   }
-  return number;
+  return fields;
+}
+
+void check_integer(const layouts::Layouts& known, const tidecast::Field& asked) {
+  const layouts::Layout* const layout = layouts::active_at(known, asked.key);
+  if (!layout)
+    fail("ERR {} has no layout, so it holds no integer: declare one with LAYOUT", quote(asked.key));
+  const layouts::Field& field = layouts::field_of(*layout, asked.name);
+  if (field.type != layouts::Type::integer)
+    fail("ERR the field {} of {} is not an INT", field.name, quote(asked.key));
+}
+
+layouts::FieldReader::Read ranges_of(Reader& reader) {
+  return [&reader](std::span<const Query> queries) { return reader.read_batch(queries); };
 }
 
 // The options come first, or a request with too few parts could be taken for one of another, empty group.
@@ -118,40 +127,59 @@ std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   return fmt::format("BEHIND this node has not reached {}", wanted);
 }
 
-// `parts` divides the values among the commands of a transaction, and is empty for a lone read. It calls
-// `flush` after each value, and at the end.
-void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encoder out, auto flush) {
-  auto values = reading.values;
+// `parts` divides the values among the commands of a transaction, and is empty for a lone read. `put` encodes
+// the value with a given index. It calls `flush` after each value, and at the end.
+void encode_with(auto put, const Reading& reading, std::span<const std::uint16_t> parts, Encoder& out,
+                 auto flush) {
+  std::size_t next = 0;
   const auto encode_part = [&](std::size_t count) {
     out.array(1 + count);
     out.integer(reading.sequence.value);
-    for (const auto& value : values.first(count)) {
-      value ? out.bulk(*value) : out.nil();
+    for (; count > 0; --count) {
+      put(next++);
       flush();
     }
-    values = values.subspan(count);
   };
-  parts.empty() ? encode_part(values.size()) : out.array(parts.size());
+  parts.empty() ? encode_part(reading.values.size()) : out.array(parts.size());
   for (const std::size_t count : parts) count == 0 ? out.status("OK") : encode_part(count);
   flush();
 }
 
-void encode(const GroupPage& page, Encoder out, auto flush) {
+void encode_raw(const Reading& reading, std::span<const std::uint16_t> parts, Encoder out, auto flush) {
+  const auto put = [&, values = reading.values](std::size_t at) {
+    values[at] ? out.bulk(*values[at]) : out.nil();
+  };
+  encode_with(put, reading, parts, out, flush);
+}
+
+// The reading has the version of `known` after the values of `ranges`.
+void encode_plain(Reading reading, const layouts::Layouts& known, Reader::Ranges ranges,
+                  std::span<const std::uint16_t> parts, auto get_encoder, auto flush) {
+  const plain::Values shown(known, reading.sequence.value);
+  reading.values = reading.values.first(ranges.size());
+  for (std::size_t at = 0; at < ranges.size(); ++at) shown.check(ranges[at], reading.values[at]);
+  Encoder out = get_encoder();
+  encode_with([&](std::size_t at) { shown.encode(ranges[at], reading.values[at], out); }, reading, parts, out,
+              flush);
+}
+
+// With no layouts it gives stored bytes.
+void encode(const GroupPage& page, const layouts::Layouts* known, auto get_encoder, auto flush) {
+  const auto shown = known ? std::optional(plain::Values(*known, page.sequence.value)) : std::nullopt;
+  for (std::size_t at = 0; shown && at < page.keys.size(); ++at) {
+    plain::check_key(page.keys[at]);
+    shown->check({page.keys[at]}, page.values[at]);
+  }
+  Encoder out = get_encoder();
   out.array(2 + 2 * page.keys.size());
   out.integer(page.sequence.value);
   out.integer(page.cursor.empty() ? 0 : 1);
   for (std::size_t at = 0; at < page.keys.size(); ++at) {
     out.bulk(page.keys[at]);
-    out.bulk(page.values[at].value_or(""));
+    shown ? shown->encode({page.keys[at]}, page.values[at], out) : out.bulk(page.values[at].value_or(""));
     flush();
   }
   flush();
-}
-
-void check_page(const GroupPage& page, Habits habits) {
-  if (!habits.decodes) return;
-  for (const std::string_view key : page.keys) habits.check_reply(key);
-  habits.check_reply(page.values);
 }
 
 // At most.
@@ -173,7 +201,8 @@ struct LargeRead {
   std::vector<std::string> keys;         // Of the ranges, whose own views do not outlive the request.
   std::optional<groups::Search> search;  // In place of ranges.
   std::size_t most_bytes = 0;            // Of its page, which may have grown since it was measured.
-  Habits habits;
+  std::shared_ptr<const layouts::Layouts> known;  // For a plain connection.
+  layouts::Version version{};
 
   // No failure here is the request's fault, so another node may serve it. The file is missing while the node
   // makes it again, and is no table if it has been cut short.
@@ -186,6 +215,15 @@ struct LargeRead {
   [[noreturn]] void refuse(std::string_view reason) const {
     ++services.backend.client_counters.reads_refused;
     fail("STALE {} 0", reason);
+  }
+
+  void check_version(const Reading& reading) const {
+    if (layouts::version_of(reading.values.back()) != version) refuse(table::Viewer::kBusy);
+  }
+
+  void show_plain(const layouts::FieldReader& names) {
+    known = names.shared_layouts();
+    version = names.version();
   }
 
   auto read_patiently(Reader& reader, const std::stop_token& stop, auto read) const {
@@ -210,6 +248,8 @@ struct LargeRead {
       sink(to_bytes(encoded.view()));
       encoded.clear();
     };
+    const auto get_encoder = [&] { return Encoder(encoded, resp3); };
+    const auto read_ranges = [&] { return reader.read_ranges_after(after, ranges); };
     if (search) {
       const std::vector<std::string_view> names(search->parts.begin(), search->parts.end());
       // `after` is the number at which the cursor was checked, so the reader checks it from there on.
@@ -217,13 +257,18 @@ struct LargeRead {
         return reader.find(asked.pattern, names, groups::PageEnd{asked.cursor, after}.to_cursor(), after);
       });
       if (encoded_size(page) > most_bytes) refuse(table::Viewer::kBusy);
-      check_page(page, habits);
-      encode(page, {encoded, resp3}, flush);
+      if (known) {
+        check_version(read_patiently(
+            reader, stop, [&] { return reader.read_ranges_after(page.sequence, {layouts::kVersionRange}); }));
+      }
+      encode(page, known.get(), get_encoder, flush);
+    } else if (known) {
+      ranges.push_back(layouts::kVersionRange);
+      const Reading reading = read_patiently(reader, stop, read_ranges);
+      check_version(reading);
+      encode_plain(reading, *known, std::span(ranges).first(keys.size()), parts, get_encoder, flush);
     } else {
-      const Reading reading =
-          read_patiently(reader, stop, [&] { return reader.read_ranges_after(after, ranges); });
-      habits.check_reply(reading.values);
-      encode(reading, parts, {encoded, resp3}, flush);
+      encode_raw(read_patiently(reader, stop, read_ranges), parts, get_encoder(), flush);
     }
     return std::nullopt;
   }
@@ -267,9 +312,20 @@ Wait Session::serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<
   std::vector<Range>& cut = context_.cut_ranges;
   cut.assign(ranges.begin(), ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);
+  const bool is_plain = !is_raw();
+  if (is_plain) cut.push_back(layouts::kVersionRange);
   const Reading reading = read_table(after, cut);
   const std::uint64_t wanted = std::max(after.value, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
+  std::size_t names_size = 0;  // At most.
+  if (is_plain) {
+    if (context_.names.is_outdated_by(reading)) {
+      const Reading later = context_.names.refresh(reading.sequence, ranges_of(context_.reader));
+      return later ? serve_read(after, ranges, parts) : refuse_read(later, wanted);
+    }
+    const plain::Values shown(context_.names.layouts(), reading.sequence.value);
+    for (const Range& range : ranges) names_size += shown.overhead(range.key);
+  }
 
   std::size_t size = Encoder::kMostFraming * (ranges.size() + 2 * parts.size() + 2);
   std::size_t left_out = 0;  // At most.
@@ -279,14 +335,14 @@ Wait Session::serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<
     if (copied == share) left_out += std::min<std::size_t>(ranges[at].size, kMaxValueBytes) - share;
   }
   patience_.stop();
-  const bool is_large = left_out > 0;
-  if (is_large) size += left_out + kLargeReadOverhead;
+  const bool is_large = left_out > 0 || names_size > kMostBytesInTurn;
+  size += is_large ? left_out + kLargeReadOverhead : names_size;
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
   if (is_large) return start_large_read(reading.sequence, ranges, parts, size);
 
-  habits_.check_reply(reading.values);
-  replies_.ready().reserve(size);
-  encode(reading, parts, replies_.next(), [] {});
+  const auto get_encoder = [&] { return encoder_with_room(size); };
+  is_plain ? encode_plain(reading, context_.names.layouts(), ranges, parts, get_encoder, [] {})
+           : encode_raw(reading, parts, get_encoder(), [] {});
   ++context_.reads_served;
   return size < kLongReply ? Wait::nothing : Wait::turn;
 }
@@ -301,7 +357,7 @@ Wait Session::start_large_read(SequenceNumber after, Reader::Ranges ranges,
                 {ranges.begin(), ranges.end()},
                 {}};
   for (const Range& range : ranges) job.keys.emplace_back(range.key);
-  job.habits = habits_;
+  if (!is_raw()) job.show_plain(context_.names);
   launch(std::move(job), BackgroundCommand::Output::encoded);
   context_.memory.charge(large_read_bytes_ = most_bytes);
   return Wait::turn;
@@ -352,7 +408,9 @@ Reading Session::read_table(SequenceNumber after, Reader::Ranges ranges) {
       return reading;
   }
   return try_or_park([&](WaitingRead& read, bool has_waited) {
-    return has_waited ? read.retry(Clock::now()) : read.begin(Clock::now(), after, ranges);
+    // The layouts may have changed what the request needs.
+    return has_waited && read.is_for(ranges) ? read.retry(Clock::now())
+                                             : read.begin(Clock::now(), after, ranges);
   });
 }
 
@@ -383,23 +441,20 @@ Wait Session::read_integers_after(Words words) {
   return serve_integers(to_sequence(words[1]), words.subspan(2));
 }
 
-Wait Session::serve_integers(SequenceNumber after, Words fields) {
-  const Reader::Ranges ranges = parse_ranges(fields, context_.ranges, sizeof(std::int64_t));
-  check_scope(ranges);
-  const Reading reading = read_table(after, ranges);
+Wait Session::serve_integers(SequenceNumber after, Words words) {
+  const Reader::Fields fields = parse_fields(words, scope_, context_.fields);
+  Reading last;
+  const FieldReading reading = context_.names.read_fields(after, fields, [&](std::span<const Query> one) {
+    return std::span(&(last = read_table(one.front().after, one.front().ranges)), 1);
+  });
   const std::uint64_t wanted = std::max(after.value, replies_.last_written());
-  if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
+  if (!last || last.sequence < wanted) return refuse_read(last, wanted);
+  for (const tidecast::Field& field : fields) check_integer(context_.names.layouts(), field);
 
-  // Checked first, since an error must be the whole reply.
-  std::array<std::int64_t, kMaxReadKeys> numbers;
-  for (std::size_t at = 0; at < ranges.size(); ++at) {
-    if (const auto& bytes = reading.values[at]) numbers[at] = to_integer(ranges[at].key, *bytes);
-  }
   Encoder out = replies_.next();
-  out.array(1 + ranges.size());
+  out.array(1 + fields.size());
   out.integer(reading.sequence.value);
-  for (std::size_t at = 0; at < ranges.size(); ++at)
-    reading.values[at] ? out.integer(numbers[at]) : out.nil();
+  for (const FieldValue& value : reading.fields) value ? plain::encode_integer(value.number, out) : out.nil();
   ++context_.reads_served;
   return Wait::nothing;
 }
@@ -426,7 +481,9 @@ Wait Session::list(Words words) {
     fail("ERR BADCURSOR that cursor is from before a power cut, or not of this cluster: list again from 0");
   if (!page) return refuse_read(page, wanted);
   patience_.stop();
-  habits_.check_reply(page.values);
+  if (!is_raw()) {
+    for (const auto& key : page.values) plain::check_key(key.value_or(""));
+  }
   std::size_t size = 6 * Encoder::kMostFraming;  // With the cursor's digits.
   for (const auto& key : page.values) size += Encoder::kMostFraming + key.value_or("").size();
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
@@ -454,27 +511,44 @@ Wait Session::find(Words words) {
   if (const auto refusal = page ? from.refusal(page, context_.table.header()) : std::nullopt)
     return refuse_read(*refusal, wanted);
   if (!page || page.sequence < wanted) return refuse_read(page, wanted);
+  std::size_t names_size = 0;  // At most.
+  if (!is_raw()) {
+    if (const Reading later = context_.names.refresh(page.sequence, ranges_of(context_.reader)); !later)
+      return refuse_read(later, wanted);
+    const plain::Values shown(context_.names.layouts(), page.sequence.value);
+    for (const std::string_view key : page.keys) names_size += shown.overhead(key);
+  }
   patience_.stop();
-  std::size_t size = encoded_size(page);
-  if (left_out > 0) size += std::min(2 * left_out, groups::Finder::kMostBytes) + kLargeReadOverhead;
+  const bool is_large = left_out > 0 || names_size > kMostBytesInTurn;
+  const std::size_t size =
+      encoded_size(page) +
+      (is_large ? std::min(2 * left_out, groups::Finder::kMostBytes) + kLargeReadOverhead : names_size);
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
-  if (left_out > 0) {
-    launch(LargeRead{.services = context_.services,
-                     .after = page.sequence,
-                     .patience = patience_.left(),
-                     .resp3 = replies_.resp3,
-                     .search = std::move(search),
-                     .most_bytes = size,
-                     .habits = habits_},
-           BackgroundCommand::Output::encoded);
+  if (is_large) {
+    LargeRead job{.services = context_.services,
+                  .after = page.sequence,
+                  .patience = patience_.left(),
+                  .resp3 = replies_.resp3,
+                  .search = std::move(search),
+                  .most_bytes = size};
+    if (!is_raw()) job.show_plain(context_.names);
+    launch(std::move(job), BackgroundCommand::Output::encoded);
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;
   }
-  check_page(page, habits_);
-  replies_.ready().reserve(size);
-  encode(page, replies_.next(), [] {});
+  encode(
+      page, is_raw() ? nullptr : &context_.names.layouts(), [&] { return encoder_with_room(size); }, [] {});
   ++context_.reads_served;
   return size < kLongReply ? after_read(context_) : Wait::turn;
+}
+
+Encoder Session::encoder_with_room(std::size_t size) {
+  replies_.ready().reserve(size);
+  return replies_.next();
+}
+
+void Session::require_raw(std::string_view command) const {
+  if (!is_raw()) plain::refuse_bytes(fmt::format("the reply to {} is binary", command));
 }
 
 Wait Session::patience(Words words) {

@@ -28,7 +28,7 @@ TEST_F(RudeClients, BrokenFramingIsAnsweredAfterEarlierRepliesAndCloses) {
 }
 
 TEST_F(RudeClients, ABackgroundCommandThatGetsNoThreadIsRefused) {
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   pthread_attr_t usual;
   pthread_attr_t impossible;
   pthread_getattr_default_np(&usual);
@@ -115,16 +115,16 @@ TEST_F(RudeClients, MoreWritersThanTheChannelHoldsAreAllAnswered) {
 
 TEST_F(RudeClients, LeavingWithWorkUnderWayFreesTheConnection) {
   node->holding = true;
-  connect().send("PUT k v\n");
+  connect_raw().send("PUT k v\n");
   node->snapshot_is_endless = true;
-  EXPECT_EQ(connect().ask("SNAPSHOT\n"), "$100000");
+  EXPECT_EQ(connect_raw().ask("SNAPSHOT\n"), "$100000");
   node->holding = false;
   EXPECT_TRUE(eventually([&] { return node->client_counters.connections == 0; }));
 }
 
 TEST_F(RudeClients, LeavingAStreamThatHangsFreesItsPlace) {
   node->snapshot_hangs = true;
-  connect().expect("PING\nSNAPSHOT\n", "+PONG\r\n");
+  connect_raw().expect("PING\nSNAPSHOT\n", "+PONG\r\n");
   EXPECT_TRUE(eventually([&] { return node->client_counters.connections == 0; }));
 }
 
@@ -137,7 +137,7 @@ TEST_F(RudeClients, ConnectionsPastTheLimitAreTold) {
 
 TEST_F(RudeClients, AStalledStreamDoesNotHoldUpStopping) {
   node->snapshot_is_endless = true;
-  const TestClient stalled = connect();
+  const TestClient stalled = connect_raw();
   EXPECT_EQ(stalled.ask("SNAPSHOT\n"), "$100000");
   server.reset();
   EXPECT_EQ(node->client_counters.connections, 0);

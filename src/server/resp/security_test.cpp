@@ -52,7 +52,7 @@ TEST_F(Security, AReaderFollowsOnlyItsOwnPrefixes) {
   node->log.open_epoch(0);
   node->log.write({{"pos:07:1", "pos:08:1"}});
   node->log.acknowledge();
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   client.expect("AUTH member m\n", "+OK\r\n");
   for (const char* options : {"", "PREFIX pos:", "PREFIX pos:07: PREFIX pos:08:", "IMPORTS", "RAW"})
     EXPECT_THAT(client.ask(fmt::format("CHANGES NOW {}\n", options)), StartsWith("-NOPERM")) << options;
@@ -66,7 +66,7 @@ TEST_F(Security, StalledExportsLeaveOtherUsersTheirsAndAnOperatorItsCommands) {
   node->snapshot_hangs = true;
   std::vector<TestClient> clients;
   const auto send = [&](const std::string& login, const char* command) -> const TestClient& {
-    clients.emplace_back(connect()).expect(login + command, "+OK\r\n");
+    clients.emplace_back(connect_raw()).expect(login + command, "+OK\r\n");
     return clients.back();
   };
   for (int mirror = 0; mirror < 20; ++mirror) send("AUTH r\n", "EXPORT k\n");

@@ -6,7 +6,6 @@
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
 #include "resp/declaration.hpp"
-#include "resp/habits.hpp"
 #include "resp/patience.hpp"
 #include "resp/replies.hpp"
 #include "resp/transaction.hpp"
@@ -29,7 +28,6 @@ class Session {
   void take_tag(std::uint32_t tag) {
     replies_.take_tag(tag);
     asked_for_raw_ = true;
-    habits_.decodes = false;
   }
   // Answers a request with an error.
   void reject(std::string_view error);
@@ -157,7 +155,11 @@ class Session {
   Wait serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
   Wait start_large_read(SequenceNumber after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
                         std::size_t most_bytes);
-  Wait serve_integers(SequenceNumber after, Words fields);
+  Wait serve_integers(SequenceNumber after, Words words);
+  Encoder encoder_with_room(std::size_t size);
+  // Whether it gets stored bytes. Otherwise see plain.hpp.
+  bool is_raw() const { return asked_for_raw_ || has_raw_name_; }
+  void require_raw(std::string_view command) const;
   Wait serve_queued_reads();
   Reading read_table(SequenceNumber after, Reader::Ranges ranges);
   template <class Try>
@@ -217,7 +219,7 @@ class Session {
   bool asked_for_raw_ = false;  // With CLIENT RAW.
   std::uint64_t id_;
   std::string name_;
-  Habits librarys_habits_, habits_;  // The second leaves out those that the name disowns.
+  bool has_raw_name_ = false;  // Pools and reconnections repeat a name, but no CLIENT RAW.
   Writer writer_;
   std::optional<Instant> held_since_;  // While a write waits for room.
 };

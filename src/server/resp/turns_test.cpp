@@ -2,6 +2,7 @@
 #include <sys/epoll.h>
 
 #include "groups/groups.hpp"
+#include "layouts/test_layouts.hpp"
 #include "resp/connection.hpp"
 #include "resp/test_bare_node.hpp"
 #include "resp/test_server.hpp"
@@ -53,6 +54,7 @@ class Turns : public table::TableFileTest, public testing::WithParamInterface<st
       put(key_of("long", member), std::string(1000, '\0'), 1);
       put(key_of("empty", member), "", 1);
     }
+    put(layouts::kLayoutsKey, layouts::entry_of({"p:?:*", "n", "INT", "rest", "BYTES"}), 1);
     put("huge", std::string(250'000, '.'), 1);
     table->discard({2}, {8});
     table->publish({9});
@@ -78,6 +80,9 @@ class Turns : public table::TableFileTest, public testing::WithParamInterface<st
 
   // Of any turn, until the pipeline is answered.
   std::uint64_t most_work(const std::string& read) {
+    return std::max(most_work("CLIENT RAW\r\n", read), most_work("", read));
+  }
+  std::uint64_t most_work(const std::string& greeting, const std::string& read) {
     const auto node = std::make_unique<BareNode>(*table);
     Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
                       Ration(8)};
@@ -86,7 +91,7 @@ class Turns : public table::TableFileTest, public testing::WithParamInterface<st
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
     const Fd client(ends[0]);
     Connection connection(context, {nullptr, Socket(Fd(ends[1]), nullptr), {Role::read, "test"}});
-    std::string unsent = repeated(read, kPipelined) + "PING\r\n", tail, room(1 << 20, 0);
+    std::string unsent = greeting + repeated(read, kPipelined) + "PING\r\n", tail, room(1 << 20, 0);
     std::uint64_t most = 0;
     while (!tail.ends_with("+PONG\r\n")) {
       unsent.erase(0, std::max<ssize_t>(0, send(client.get(), unsent.data(), unsent.size(), 0)));

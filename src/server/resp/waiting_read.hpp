@@ -28,6 +28,11 @@ class WaitingRead {
     const Query query{ranges_, after};
     return viewer_.read(now, {&query, 1}).front();
   }
+  bool is_for(Reader::Ranges ranges) const {
+    return std::ranges::equal(ranges, ranges_, [](const Range& asked, const Range& kept) {
+      return asked.key == kept.key && asked.offset == kept.offset && asked.size == kept.size;
+    });
+  }
   Reading retry(Instant now) { return viewer_.retry(now); }
   // The same for a page of keys, whose request names it again each time.
   Listing list(Instant now, bool has_waited, std::string_view prefix, ListCursor cursor) {

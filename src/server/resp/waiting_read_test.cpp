@@ -1,3 +1,4 @@
+#include "layouts/test_layouts.hpp"
 #include "resp/test_server.hpp"
 
 namespace tidecast::resp {
@@ -87,12 +88,15 @@ using ConfirmedReads = ServerTest;
 
 TEST_F(ConfirmedReads, NoCommandShowsTheTableBeforeItsRoundTrip) {
   config.timers.confirm_reads = true;
+  node->change([](table::Table& table) {
+    EXPECT_TRUE(table.put(table::user(layouts::kLayoutsKey), to_bytes(layouts::entry_of({"k", "INT"})), {}));
+  });
   node->change([](table::Table& table) { table.publisher().confirm_before(Clock::now()); });
-  const TestClient client = connect();
+  const TestClient client = connect_raw();
   const auto commands = {"READ k\n", "READINT k 0\n", "LIST k 0\n", "DISCARDS\n", "ONCENAMES\n"};
   for (const char* command : commands) ASSERT_TRUE(client.ask(command).starts_with("-STALE")) << command;
   node->change([](table::Table& table) { table.publisher().confirm_before(Instant::max()); });
-  for (const char* command : commands) EXPECT_TRUE(connect().ask(command).starts_with('*')) << command;
+  for (const char* command : commands) EXPECT_TRUE(connect_raw().ask(command).starts_with('*')) << command;
 }
 
 }  // namespace

@@ -67,6 +67,8 @@ class FieldReader {
   // From the entry's whole value, or its absence.
   void take(std::optional<std::string_view> entry);
   const Layouts& layouts() const { return *layouts_; }
+  const std::shared_ptr<const Layouts>& shared_layouts() const { return layouts_; }
+  Version version() const { return version_; }
   // For a read that ended with kVersionRange.
   bool is_outdated_by(const Reading& reading) const {
     return reading && version_of(reading.values.back()) != version_;
