@@ -261,7 +261,8 @@ def stalled() -> None:
                 for node in (rig.nodes[index % len(rig.nodes)] for index in range(consumers)):
                     # It asks for far more than a library would, and reads nothing.
                     asking = stack.enter_context(socket.create_connection((node["host"], node["port"])))
-                    asking.sendall(b"CLIENT RAW\r\nCHANGES NOW\r\n" + b"CHANGES NEXT PACKED WAIT 60000\r\n" * 2000)
+                    asking.sendall(b"CLIENT RAW\r\nCHANGES NOW\r\n"
+                                   + b"CHANGES NEXT PACKED WAIT 60000\r\n" * 2000)
                 result = rig.trade(scaled(1_000_000, 10_000), scaled(5_000_000, 50_000), scaled(2, 1))
                 figures = result["writes_per_s"], heaps()
             return figures

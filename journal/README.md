@@ -93,6 +93,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [deciding-in-shards.md](deciding-in-shards.md) | How can several threads decide writes that have one order? |
 | [sharing-out-the-table.md](sharing-out-the-table.md) | How can several threads change one table, with nothing that depends on their count? |
 | [entry-check.md](entry-check.md) | What check can a patch adjust cheaply, and no checksum inside a value cancel? |
+| [names-on-reads.md](names-on-reads.md) | How does a reader get a field by name, and a stock client a number that it cannot damage? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 | [stored-bounds-and-names.md](stored-bounds-and-names.md) | How does a guard read a second key, and what can the record of a name prove? |

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.hpp"
+#include "layouts/test_layouts.hpp"
 #include "resp/test_server.hpp"
 #include "writes/once_record.hpp"
 
@@ -90,16 +91,20 @@ TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
 }
 
 TEST_F(Commands, IntegersOfManyLargeValuesAreReadInOneTurn) {
+  node->change([](table::Table& table) {
+    const std::string entry = layouts::entry_of({"k:?", "n", "INT", "rest", "BYTES"});
+    EXPECT_TRUE(table.put(table::user(layouts::kLayoutsKey), to_bytes(entry), {}));
+  });
   const TestClient client = connect();
   std::string ranges = "READINT", values;
-  for (char key = 'a'; key < 'i'; ++key) {
-    client.ask(request(
-        {"PUT", std::string(1, key), std::string(1, key) + std::string(kMaxValueBytes - 9, 0) + "12345678"}));
-    ranges += fmt::format(" {} 0", key);
-    values += fmt::format(":{}\r\n", int{key});
+  for (int key = 0; key < 8; ++key) {
+    client.ask(request({"PUTFIELDS", fmt::format("k:{}", key), "2", "n", std::to_string(key), "rest",
+                        std::string(kMaxValueBytes - 16, 0) + "12345678"}));
+    ranges += fmt::format(" k:{} 0", key);
+    values += fmt::format(":{}\r\n", key);
   }
-  client.expect(ranges + " none 0\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
-  EXPECT_THAT(client.ask(fmt::format("{} a {}\n", ranges, kMaxValueBytes - 8)), StartsWith("-ERR"));
+  client.expect(ranges + " k:none 0\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
+  EXPECT_THAT(client.ask(fmt::format("{} k:0 {}\n", ranges, kMaxValueBytes - 8)), StartsWith("-ERR"));
   // A large read would open the table again.
   std::filesystem::rename(file, folder / "aside");
   client.expect(ranges + "\n", "*9\r\n:8\r\n" + values);

@@ -8,7 +8,7 @@
 namespace tidecast::resp::plain {
 namespace {
 
-// JavaScript's parsers add each digit's ASCII code to a double, and take 48 off afterwards.
+// Before version 6, node-redis adds each digit's ASCII code to a double, and takes 48 off afterwards.
 constexpr std::int64_t kMostExact = kMaxInteger - '0';
 
 // Every integer that a field can hold has a byte 0 or 255, so none is text.

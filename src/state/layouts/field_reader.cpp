@@ -8,6 +8,16 @@ namespace {
 
 // Fields of one key that lie within so many bytes share a range, which saves looking the key up again.
 constexpr std::uint32_t kMostSharedBytes = 128;
+// A smaller batch is cheaper with the version in each query.
+constexpr std::size_t kLeastForEnds = 4;
+
+// Of those that were served.
+bool lie_between(std::span<const Reading> readings, const Reading& first, const Reading& last) {
+  return std::ranges::all_of(readings, [&](const Reading& each) {
+    return !each || (first && last && first.sequence.value <= each.sequence.value &&
+                     each.sequence.value <= last.sequence.value);
+  });
+}
 
 // A field with no size is read from one byte earlier, to tell an empty one from one that the record lacks.
 Range range_of(std::string_view key, const Field& field) {
@@ -70,8 +80,11 @@ std::span<const FieldQuery> FieldReader::keep(std::span<const FieldQuery> querie
   return kept_queries_;
 }
 
-// Each reading that it serves has the version of layouts_ as its last value. `plan` adds a query's ranges, of
-// which there may be one for each field.
+// Each reading that it serves is of a number at which layouts_ held. `plan` adds a query's ranges, of which
+// there may be one for each field.
+//
+// A batch first tries to make do with the version before it and after it. A layout that is the same at both
+// ends was so in between, since one that is declared again has another `since`.
 template <class Plan>
 std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& queries, const Read& read,
                                                    Plan plan) {
@@ -81,23 +94,31 @@ std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& 
   for (const FieldQuery& query : queries) most_ranges += query.fields.size() + 1;
   ranges_.clear();
   ranges_.reserve(most_ranges);  // So that they do not move under the queries.
-  for (;; ranges_.clear()) {
-    queries_.clear();
+  for (bool has_ends = queries.size() >= kLeastForEnds;; has_ends = false, ranges_.clear()) {
+    queries_.assign(1, {{&kVersionRange, 1}});
     objections_.clear();
     places_.clear();
     for (const FieldQuery& query : queries) {
       const std::size_t first = ranges_.size();
       objections_.push_back(plan(query.fields));
-      ranges_.push_back(kVersionRange);
+      if (!has_ends) ranges_.push_back(kVersionRange);
       queries_.push_back({std::span(ranges_).subspan(first), query.after});
     }
-    const std::span<const Reading> readings = read(queries_);
-    const auto newer =
-        std::ranges::find_if(readings, [&](const Reading& each) { return is_outdated_by(each); });
-    if (newer == readings.end()) [[likely]]
-      return readings;
+    if (has_ends) queries_.push_back(queries_.front());
+    const std::span<const Reading> readings = read(std::span(queries_).subspan(has_ends ? 0 : 1));
+    const Reading* newer = nullptr;
+    if (has_ends) {
+      const auto own = readings.subspan(1, queries.size());
+      const bool ends_agree = !is_outdated_by(readings.front()) && !is_outdated_by(readings.back());
+      if (ends_agree && lie_between(own, readings.front(), readings.back())) [[likely]]
+        return own;
+    } else {
+      for (const Reading& reading : readings) newer = is_outdated_by(reading) ? &reading : newer;
+      if (!newer) [[likely]]
+        return readings;
+    }
     if (!std::exchange(is_kept, true)) queries = keep(queries);
-    if (const Reading loaded = load(newer->sequence, read); !loaded) {
+    if (const Reading loaded = newer ? load(newer->sequence, read) : Reading(); !loaded) {
       refusals_.assign(queries.size(), loaded);
       return refusals_;
     }
@@ -143,7 +164,8 @@ std::span<const FieldReading> FieldReader::read_fields(std::span<const FieldQuer
     }
     for (FieldValue& value : values) {
       const auto [field, range] = *place++;
-      value = to_field_value(*field, value_in(*field, queries_[query].ranges[range], reading.values[range]));
+      value =
+          to_field_value(*field, value_in(*field, queries_[1 + query].ranges[range], reading.values[range]));
     }
     readings_[query] = {{.sequence = reading.sequence}, values};
   }

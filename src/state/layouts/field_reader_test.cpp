@@ -164,6 +164,26 @@ TEST_F(FieldReaderTest, EachQueryOfABatchHasItsOwnAnswer) {
   EXPECT_EQ(answers[4].fields[1].integer(), 1);
 }
 
+TEST_F(FieldReaderTest, AQueryThatWasServedAfterItsBatchIsNotTakenForChecked) {
+  declare(active({"a:?", "limit", "INT", "used", "INT"}));
+  keys["a:7"] = int64(1000) + int64(500'000'000);
+  const std::vector<tidecast::Field> limit{{"a:7", "limit"}};
+  const std::vector<FieldQuery> queries(8, {limit});
+  ASSERT_TRUE(reader.read_fields(queries, read)[3]);
+  const std::string swapped = int64(500'000'000);
+  const std::optional<std::string_view> late = swapped;
+  const auto answers =
+      reader.read_fields(queries, [&](std::span<const Query> asked) -> std::span<const Reading> {
+        answer(asked);
+        if (number == 10) return readings;
+        declare(active({"a:?", "used", "INT", "limit", "INT"}, number = 10));
+        keys["a:7"] = swapped + int64(1000);
+        readings[4] = {.sequence = number, .values = {&late, 1}};
+        return readings;
+      });
+  for (const FieldReading& each : answers) EXPECT_EQ(each.fields[0].integer(), 1000);
+}
+
 TEST_F(FieldReaderTest, RecordsHaveNamesOnlyIfTheirKeysHaveLayouts) {
   declare(active({"a:?", "limit", "INT"}));
   keys["a:1"] = int64(5);

@@ -1,14 +1,12 @@
 // Reads integers near 2^53 with a stock client's default parser. Each number is the value of limit:NUMBER.
-// usage: edges.js redis|ioredis[-resp2] PORT CURSOR_BEFORE_THEIR_WRITE THAT_WRITE NUMBER...
+// usage: edges.js LIBRARY PROTOCOL PORT CURSOR_BEFORE_THEIR_WRITE THAT_WRITE NUMBER...
 import assert from "node:assert/strict";
 import Redis from "ioredis";
-import { createClient } from "redis";
 
-const [library, port, cursor, written, ...numbers] = process.argv.slice(2);
-const protocol = library.endsWith("-resp2") ? 2 : 3;
-const client = library.startsWith("ioredis")
-  ? new Redis(Number(port), "127.0.0.1", { protocol })
-  : await createClient({ url: `redis://127.0.0.1:${port}`, RESP: protocol }).connect();
+const [library, protocol, port, cursor, written, ...numbers] = process.argv.slice(2);
+const client = library === "ioredis"
+  ? new Redis(Number(port), "127.0.0.1", { protocol: Number(protocol) })
+  : await (await import(library)).createClient({ url: `redis://127.0.0.1:${port}`, RESP: Number(protocol) }).connect();
 const call = (...words) => (client.call ? client.call(...words) : client.sendCommand(words));
 const check = (values) => assert.deepEqual(values.map(String), numbers);
 
