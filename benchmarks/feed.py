@@ -300,7 +300,7 @@ def wait() -> None:
 
 def replay(node: Any, values: Values, cursor: str, last: int) -> dict[str, list[int]]:
     """What `consume` must print for each form, by a stock client that applies the writes to `values`."""
-    stock: Any = redis.Redis(node["host"], node["port"])
+    stock: Any = redis.Redis(node["host"], node["port"], client_name="+bytes")
     expected = {"changes": [0, 0, 0], "follow": [0, 0, 0]}
     while int(cursor[17:]) < last:
         cursor, _, writes = stock.execute_command("CHANGES", cursor)

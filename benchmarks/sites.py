@@ -32,7 +32,8 @@ class Site:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         nodes = json.loads(tidecast("lab", "status", "--json", "--dir", folder))["nodes"]
-        self.nodes: list[Any] = [redis.Redis(port=node["port"], socket_timeout=60) for node in nodes]
+        self.nodes: list[Any] = [redis.Redis(port=node["port"], socket_timeout=60, client_name="+bytes")
+                                 for node in nodes]
         self.info()
 
     def info(self) -> Result:

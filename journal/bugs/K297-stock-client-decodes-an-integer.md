@@ -1,3 +1,19 @@
+# K297: a stock client decodes an integer as text
+
+Status: fixed.
+
+## Found by
+
+A review of the open bugs of 0.6.0.
+
+## How it showed
+
+With replacement characters, as node-redis and ioredis use by default, 250 from `READ` became 12435439.
+
+## Cause
+
+The byte 0xfa is not UTF-8, and the client replaces it with three others.
+
 ## Fix
 
 A connection gets [names, integers and text](../names-on-reads.md) unless it asks for stored bytes, whatever library it names or does not name.

@@ -42,6 +42,7 @@ def test_no_connection_of_a_pool_gets_a_plain_write_through(relayed, relay, prot
 
 
 def test_a_resent_write_with_once_is_applied_once(relayed, relay, protocol):  # noqa: F811
+    relayed.client().declare("sum INT")
     words = (*relayed.client().once("desk", 1), "DEFAULTINT", "sum", 0, "ADD", "sum", 0, 250)
     client = pooled(relay, protocol=protocol, **RESENDS)
     on_next_number(relay, lambda link, _: link.cut())
@@ -60,11 +61,11 @@ def test_a_resent_write_with_a_ticket_is_applied_once(relayed, relay, protocol):
         assert client.execute_command(*ticketed(client, "PUT", "k", "v")) == before + 2
 
 
-def test_an_integer_is_whole_or_an_error(relayed, relay, protocol):  # noqa: F811
+def test_an_integer_comes_as_a_number_unless_bytes_are_asked_for(relayed, relay, protocol):  # noqa: F811
+    relayed.client().declare("k INT")
     read = ("READAFTER", relayed.client().call("PUTINT", "k", 250), "k")
-    plain, decoding = (pooled(relay, protocol=protocol, decode_responses=each) for each in (False, True))
-    for client in (plain, decoding):
+    for options, expected in [({}, 250), ({"decode_responses": True}, 250),
+                              ({"client_name": "desk+bytes"}, (250).to_bytes(8, "little"))]:
+        client = pooled(relay, protocol=protocol, **options)
         client.execute_command("PATIENCE", 10_000_000)
-    assert plain.execute_command(*read)[1] == (250).to_bytes(8, "little")
-    with pytest.raises(UnicodeDecodeError):
-        decoding.execute_command(*read)
+        assert client.execute_command(*read)[1] == expected

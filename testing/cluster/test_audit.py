@@ -31,7 +31,7 @@ def connect(lab, files):  # noqa: F811
     def make(user):
         client = redis.Redis("127.0.0.1", lab.node(0)["port"], username=user, password=SECRETS[user],
                              ssl=True, ssl_ca_certs=str(files["tls_certificate"]),
-                             single_connection_client=True)
+                             single_connection_client=True, client_name="+bytes")
         client.execute_command("PATIENCE", 10_000_000)
         return client
 

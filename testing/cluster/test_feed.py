@@ -48,7 +48,7 @@ def refusal(client, *words):
 @pytest.mark.parametrize("node", [0, 5])
 def test_a_stock_client_gets_whole_writes_by_prefix(lab, node):
     lab.read(node, "k")
-    stock, call = redis.Redis(port=lab.node(node)["port"]), lab.client().call
+    stock, call = redis.Redis(port=lab.node(node)["port"], client_name="+bytes"), lab.client().call
     cursor, _, none = stock.execute_command("CHANGES", "NOW")
     first = call("WRITE", "PUTINT", "pos:1", 5, "PUT", "other", 1, "PUT", "order:1", "new")
     call(*lab.client().once("desk", 1), "PUT", "other", 2)

@@ -34,7 +34,7 @@ def changes_through(client, cursor, last, *options):
 
 @pytest.fixture
 def lab(start_lab):
-    lab = start_lab(5, settings={"find.patterns": '["account:*", "wide:*"]'})
+    lab = start_lab(5, settings={"find.patterns": '["account:*", "wide:*", "p:?:*"]'})
     with lab.client() as client:
         client.declare(ACCOUNT, "limit:? INT")
     return lab
@@ -77,10 +77,14 @@ def test_readint_takes_only_a_declared_integer(writer):
 
 def test_a_plain_connection_gets_no_bytes_whatever_library_it_names(lab, writer):
     cursor = writer.call("CHANGES", "NOW")[0]
-    last = writer.call("WRITE", *put_account(notes=b"\xff" * 100), "PUT", "small", int64(100),
-                       "PUT", b"odd\xff", "text", "PUT", "long", "€" * 80_000,
-                       "PUT", "large", b"x" * 250_000 + b"\xff")
+    writer.call("WRITE", *put_account(notes=b"\xff" * 100), "PUT", "small", int64(100),
+                "PUT", b"odd\xff", "text", "PUT", "long", "€" * 80_000,
+                "PUT", "large", b"x" * 250_000 + b"\xff",
+                *(word for key in "abc" for word in ("PUT", f"p:1:{key}", b"x" * 150_000 + b"\xff")))
+    writer.call("PUT", b"p:2:\xff", "text")
+    last = writer.call("WRITE", *(word for key in "defg" for word in ("PUT", f"p:1:{key}", "x" * 200_000)))
     reads = [("READ", "account:7"), ("READ", "small"), ("READ", *["large"] * 7), ("FIND", "account:*"),
+             ("FIND", "p:?:*", 1), ("FIND", "p:?:*", 2),
              ("READRANGE", "account:7", 0, 1), ("READRANGE", "account:7", 15, 4), ("LIST", "odd", 0),
              *(("CHANGES", cursor, "WAIT", 30_000, "PREFIX", key) for key in ("account", "small", "odd")),
              ("CHANGES", cursor, "PACKED"), ("CHANGES", cursor, "RAW"), ("DISCARDS",)]

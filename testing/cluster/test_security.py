@@ -78,6 +78,7 @@ def test_each_role_gets_only_its_commands_and_no_secret_is_logged(lab, connect):
 def test_large_pipelines_cross_tls_intact(lab, connect):
     client = connect("desk")
     client.execute_command("PATIENCE", 10_000_000)
+    client.execute_command("CLIENT", "RAW")
     values = [bytes([index]) * (200_000 + index) for index in range(30)]
     pipeline = client.pipeline(transaction=False)
     for index, value in enumerate(values):

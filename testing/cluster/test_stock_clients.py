@@ -4,7 +4,7 @@ import socket
 import pytest
 import redis
 
-from harness import eventually, open_bug
+from harness import eventually
 from resp_client import ReplyError, ticketed
 
 
@@ -29,40 +29,8 @@ def test_a_stock_pool_writes_again_once_its_node_is_primary(lab):
     assert lab.read(5, "k", after=pool.execute_command(*ticketed(pool, "PUT", "k", "taken")))[1] == b"taken"
 
 
-def test_a_client_that_decodes_values_as_text_gets_no_wrong_integer(lab):
-    """One that does not name its library, as Debian's redis-py does not."""
-    stock = redis.Redis("127.0.0.1", lab.node(0)["port"], decode_responses=True, encoding_errors="replace")
-    stock.execute_command("PATIENCE", 10_000_000)
-    stock.execute_command(*ticketed(stock, "PUTINT", "exposure", 250))
-    with open_bug("K297"):
-        assert int.from_bytes(stock.execute_command("READ", "exposure")[1].encode()[:8], "little") == 250
-
-
-def test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them(start_lab):
-    client = start_lab(4, settings={"find.patterns": '["p:?:*"]'}).client(patience=10, raw=False)
-    cursor = client.call("CHANGES", "NOW")[0]
-    client.call("WRITE", "PUT", b"p:1:\xff", "text", "PUTINT", "p:2:a", 250, "PUT", "text", "€" * 80_000,
-                *(word for key in "abc" for word in ("PUT", f"p:3:{key}", bytes(250_000) + b"\xff")))
-    reads = [("READ", "p:2:a"), ("READ", *["p:3:a"] * 7), ("LIST", "p:1:", 0),
-             *(("FIND", "p:?:*", group) for group in (1, 2, 3)),
-             ("CHANGES", cursor, "WAIT", 30_000), ("CHANGES", cursor, "WAIT", 30_000, "PACKED")]
-
-    def read_all(words):
-        reply = client.call(*words)
-        while words[0] == "LIST" and reply[1] not in (0, b"0"):
-            reply = client.call(*words[:2], reply[1])
-
-    client.call("CLIENT", "SETINFO", "lib-name", "unheard-of")
-    for words in reads:
-        with pytest.raises(ReplyError, match=r"\+bytes"):
-            read_all(words)
-    assert client.call("READ", *["text"] * 7)[7].decode() == "€" * 80_000
-    client.call("CLIENT", "SETNAME", "desk+bytes")
-    for words in reads:
-        read_all(words)
-
-
 def test_an_integer_is_read_from_state_no_older_than_a_number(lab):
+    lab.client().declare("n INT", "none INT")
     number, replica = lab.client().call("PUTINT", "n", 250), lab.client(5, patience=10)
     assert replica.call("READINTAFTER", number, "n", 0, "none", 0) == [number, 250, None]
     replica.call("PATIENCE", 0)
@@ -100,8 +68,8 @@ def test_a_library_may_name_itself_before_its_login(start_lab, tmp_path):
     passwords.write_text(f"desk write {password}\n")
     lab = start_lab(4, settings={"clients.passwords_file": passwords})
     with socket.create_connection(("127.0.0.1", lab.node(lab.primary())["port"]), timeout=60) as link:
-        link.sendall(f"CLIENT SETINFO lib-name node-redis\nCLIENT ID\nAUTH desk {password}\n"
-                     "PATIENCE 3000000\nCLAIM desk\nWRITE ONCE desk 1 CLAIM 1 PUTINT n 250\n"
+        link.sendall(f"CLIENT SETINFO lib-name node-redis\nCLIENT RAW\nCLIENT ID\nAUTH desk {password}\n"
+                     'PATIENCE 3000000\nCLAIM desk\nWRITE ONCE desk 1 CLAIM 1 PUT n "\\xfa"\n'
                      "READ n\nQUIT\n".encode())
-        named, refused, *_, read, _ = link.makefile("rb").read().splitlines()
-    assert named == b"+OK" and refused.startswith(b"-NOAUTH") and b"+bytes" in read
+        named, raw, refused, *_, read, _ = link.makefile("rb").read().splitlines()
+    assert named == raw == b"+OK" and refused.startswith(b"-NOAUTH") and read == b"\xfa"

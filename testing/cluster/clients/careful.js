@@ -45,6 +45,7 @@ await once(relay.listen(0, "127.0.0.1"), "listening");
 const { client, call, inMulti = call } = await libraries[library](relay.address().port);
 const write = async (...clauses) => call("WRITE", "TICKET", await call("TICKET"), ...clauses);
 await call("PATIENCE", "30000000");
+await call("LAYOUT", "n", "INT");
 for (const number of [250n, -1n, 2n ** 53n - 1n]) {
   const written = await write("PUTINT", "n", String(number));
   for (const [sequence, value] of [await call("READ", "n"), await inMulti("READ", "n")]) {

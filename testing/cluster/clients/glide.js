@@ -25,8 +25,10 @@ const guarded = new Batch(true).customCommand(await write("PUT", "a", "lost")).c
 await assert.rejects(client.exec(guarded, true), /GUARD/);
 assert.deepEqual(await client.customCommand(["READ", "a", "b"]), [first + 1, "1", "2"]);
 
-const written = await client.customCommand(await write("PUTINT", "n", "250"));
-await assert.rejects(client.customCommand(["READ", "n"]), /\+bytes/);
+await client.customCommand(["LAYOUT", "n", "INT"]);
+const written = await client.customCommand(await write("PUTINT", "n", "250", "PUT", "blob", Buffer.from([250])));
+assert.deepEqual(await client.customCommand(["READ", "n"]), [written, 250]);
+await assert.rejects(client.customCommand(["READ", "blob"]), /\+bytes/);
 assert.deepEqual(await client.customCommand(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
 
 client.close();

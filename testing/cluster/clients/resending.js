@@ -25,11 +25,13 @@ await direct.call("PATIENCE", "30000000");
 await assert.rejects(client.call("PUT", "doomed", "v"), /ONCE or a ticket/);
 await assert.rejects(direct.multi().call("PUT", "doomed", "v").exec(), /ONCE or a ticket/);
 await direct.call("WRITE", "ABSENT", "doomed");
+await direct.call("LAYOUT", "doomed", "INT");
 
 const claim = await client.call("CLAIM", "desk");
 const fill = ["DEFAULTINT", "doomed", 0, "ADD", "doomed", 0, 250];
 const written = await client.call("WRITE", "ONCE", "desk", 1, "CLAIM", claim, ...fill);
 assert.deepEqual(await direct.call("READINTAFTER", written, "doomed", 0), [written, 250]);
+assert.deepEqual(await direct.call("READ", "doomed"), [written, 250]);
 assert.equal(copies, 4);
 
 await assert.rejects(client.call("WRITE", "TICKET", await client.call("TICKET"), ...fill), /^ReplyError: UNKNOWN/);

@@ -51,11 +51,13 @@ const numbers = await Promise.all(indexes.map(put));
 assert.deepEqual(numbers, indexes.map((index) => both + 1 + index));
 assert.deepEqual(await read(numbers.at(-1), "a"), [numbers.at(-1), "19999"]);
 
+await primary.call(["LAYOUT", "n", "INT"]);
 const [cursor] = await primary.call(["CHANGES", "NOW"]);
-const written = await primary.call(await write(primary, "PUTINT", "n", "250"));
-await assert.rejects(read(written, "a", "n"), /READINT.*\+bytes/);
+const written = await primary.call(await write(primary, "PUTINT", "n", "250", "PUT", "blob", Buffer.from([250])));
+assert.deepEqual(await read(written, "a", "n"), [written, "19999", 250]);
+await assert.rejects(read(written, "a", "blob"), /\+bytes/);
 await assert.rejects(replica.multi([["READ", "a"], ["READRANGE", "n", "0", "8"]]), /\+bytes/);
-await assert.rejects(primary.call(["CHANGES", cursor, "PREFIX", "n", "WAIT", "30000"]), /\+bytes/);
+await assert.rejects(primary.call(["CHANGES", cursor, "PREFIX", "blob", "WAIT", "30000"]), /\+bytes/);
 await assert.rejects(primary.call(["CHANGES", "NEXT"]));
 assert.deepEqual(await replica.call(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
 
