@@ -133,10 +133,4 @@ struct Outcome {
   explicit operator bool() const { return status == Status::applied; }
 };
 
-// The eight bytes that add(), at_most() and at_least() work on.
-std::string encode_int64(std::int64_t number);
-// Throws std::out_of_range if the value is too short, and std::invalid_argument if those eight bytes are all
-// text.
-std::int64_t int64_at(std::string_view value, std::size_t offset = 0);
-
 }  // namespace tidecast

@@ -265,11 +265,6 @@ TEST(Client, StaysFencedAndDoubtsOnlyWhatTheNodeCannotTell) {
   }
 }
 
-TEST(Client, RefusesToReadTextAsANumber) {
-  EXPECT_THROW(int64_at("10000000"), std::invalid_argument);
-  EXPECT_EQ(int64_at("text" + encode_int64(-250), 4), -250);
-}
-
 TEST(Client, OneThreadReadsWhileOthersWaitForTheirWrites) {
   ScriptedNode primary({":0", ScriptedNode::kSilence, ScriptedNode::kSilence, ":5\r\n:6\r\n:7"});
   ScriptedNode replica({"*2\r\n:4\r\n$-1"}, "role:replica");

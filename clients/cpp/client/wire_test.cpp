@@ -46,12 +46,5 @@ TEST(Wire, FieldsMatchWholeNames) {
   EXPECT_EQ(fields.text("role"), "");
 }
 
-TEST(Wire, AnInt64MustLieWithinItsValue) {
-  const std::string value = "x" + encode_int64(-2);
-  EXPECT_EQ(int64_at(value, 1), -2);
-  EXPECT_THROW(int64_at(value, 2), std::out_of_range);
-  EXPECT_THROW(int64_at(value, 99), std::out_of_range);
-}
-
 }  // namespace
 }  // namespace tidecast::client

@@ -1,10 +1,7 @@
 #include "tidecast/write.hpp"
 
-#include <stdexcept>
 #include <utility>
 
-#include "base/bytes.hpp"
-#include "base/integer.hpp"
 #include "base/resp_framing.hpp"
 #include "client/wire.hpp"
 
@@ -155,20 +152,6 @@ Write& Write::clauses(std::span<const std::string_view> words) {
 Write& Write::clear() {
   size_ = words_ = 0;
   return *this;
-}
-
-std::string encode_int64(std::int64_t number) { return std::string(to_text(bytes_of(number))); }
-
-std::int64_t int64_at(std::string_view value, std::size_t offset) {
-  Bytes rest = to_bytes(value.substr(offset));
-  const auto number = take<std::int64_t>(rest);
-  if (!number) throw std::out_of_range("the value has no int64 at that offset");
-  if (!is_integer(*number)) {
-    throw std::invalid_argument(
-        "the value at that offset is text, or else no int64 within 2^53 of zero: store numbers with "
-        "put_int()");
-  }
-  return *number;
 }
 
 }  // namespace tidecast
