@@ -1,6 +1,6 @@
 # K18: some text passes for an integer
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,7 +16,9 @@ Values have no type, so text is told from an int64 by its bytes, and only UTF-8 
 
 ## Fix
 
-It is fixed in part. An integer is now a number within ±2^53, which the manual had only advised. Guards, `ADD`, `READINT`, `PUTINT`, `import` and every library refuse anything beyond. That one comparison replaces the recognisers of UTF-8, Windows-1252 and UTF-16.
+Guards and sums now take only an `INT` of a declared [layout](../layouts.md), which is written only from decimal digits. Values that an earlier release stored must be audited and adopted first.
+
+The fix of 0.8.0 was partial, and its proof that no more could be done assumed that guards must take raw bytes. An integer became a number within ±2^53, which the manual had only advised. Guards, `ADD`, `READINT`, `PUTINT`, `import` and every library refused anything beyond. That one comparison replaced the recognisers of UTF-8, Windows-1252 and UTF-16.
 
 Bytes pass exactly if the last is 0x00 and the one before is under 0x20, or the last is 0xff and the one before is at least 0xe0, or they are 2^53 itself. So:
 
@@ -38,13 +40,15 @@ So two books, one with the right limit and one with the wrong, can be identical 
 | Only `PUTINT`, `DEFAULTINT`, `PATCHINT` and `ADD`, which get decimal digits | Both programs are refused. A field that they typed was never at risk, so the rule adds nothing but that refusal. |
 | The same, but bytes from before the upgrade, an import or an export count as typed | They must, or no stored limit would hold. The wrong ones among them pass as before. |
 
-So a node can tell the two apart only if it is given the number in a second form, and a program that does so with `PUTINT` is safe today. What is left is to forbid packed records, which stops every right program that has them and mends no stored value. It was not built.
+So a node can tell the two apart only if it is given the number in a second form, and a program that does so with `PUTINT` is safe today. What is left is to forbid packed records, which stops every right program that has them and mends no stored value. Layouts do that, and give those programs `PUTFIELDS` instead.
 
 ## Test
 
-`Sequencer.ADoubleOrABigEndianAmountApprovesNothing` has two cases that the marked test showed failing. `test_every_library_agrees_with_the_server_on_what_is_text` covers the edges. `Sequencer.PaddedTextAndOtherKindsOfNumberAreNoInt64` has what remains, and is expected to fail.
+`test_wrong_writes_are_refused_whole_and_take_no_number` has every wrong limit and offset above, also in `MULTI`. `test_layout_races.py` has them beside a running `LAYOUT`.
 
 ## Cost
+
+Programs must declare their layouts, and those that packed records must name their fields. [layouts.md](../layouts.md) has the instructions that this costs.
 
 A program that kept larger numbers, such as times in nanoseconds, must use a coarser unit, or `PUT` and `EQUALS`. Stored values are untouched, and old logs replay as they did.
 The benchmark's `fills` packed a balance above bit 40. It now starts at bit 36, and moves by less.

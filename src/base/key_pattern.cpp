@@ -1,15 +1,14 @@
 #include "base/key_pattern.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.hpp"
 
 namespace tidecast {
 
 KeyPattern::KeyPattern(std::string_view text)
-    : text_(text),
-      prefix_size_(std::min(text.find_first_of("?*"), text.size())),
-      is_only_prefix_(prefix_size_ + 1 == text.size()) {
+    : text_(text), prefix_size_(std::min(text.find_first_of("?*"), text.size())) {
   if (text.size() > kMostBytes) fail("a pattern may have {} bytes at most", kMostBytes);
   if (std::ranges::any_of(text, [](unsigned char letter) { return letter <= ' '; }))
     fail("{:?} has a space or a control character", text);
@@ -27,9 +26,22 @@ KeyPattern::KeyPattern(std::string_view text)
       fail(R"(in {:?}, each ? or * must stand alone between colons, as in "pos:?:*")", text);
     }
   }
+
+  const std::size_t bytes = std::min(prefix_size_, sizeof(Word));
+  last_word_at_ = prefix_size_ - bytes;
+  std::memcpy(&first_word_, text.data(), bytes);
+  std::memcpy(&last_word_, text.data() + last_word_at_, bytes);
+  std::memset(&mask_, UINT8_MAX, bytes);
+  words_decide_ = prefix_size_ + 1 == text.size() && prefix_size_ <= 2 * sizeof(Word);
+}
+
+bool KeyPattern::matches_short(std::string_view key) const {
+  return key.starts_with(prefix()) && (words_decide_ || matches_parts(key));
 }
 
 bool KeyPattern::matches_parts(std::string_view key) const {
+  // Patterns that share their start often differ at their end.
+  if (parts_.back().kind == Kind::literal && !key.ends_with(parts_.back().literal)) return false;
   return std::ranges::all_of(parts_, [&](const Part& part) {
     const bool is_last = &part == &parts_.back();
     const std::string_view bytes = take_part(key, is_last);

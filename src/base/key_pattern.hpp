@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.hpp"
+
 namespace tidecast {
 
 // A set of keys, such as "pos:?:*". Keys are cut at their colons, and a `?` or a `*` stands for any one part.
@@ -26,8 +28,14 @@ class KeyPattern {
   // What all its keys start with.
   std::string_view prefix() const { return {text_.data(), prefix_size_}; }
 
-  bool matches(std::string_view key) const {
-    return key.starts_with(prefix()) && (is_only_prefix_ || matches_parts(key));
+  // Two words decide for most keys.
+  [[gnu::always_inline]] bool matches(std::string_view key) const {
+    if (key.size() < last_word_at_ + sizeof(Word)) return matches_short(key);
+    const auto differs = [&](std::size_t at, Word own) {
+      return (load<Word>(to_bytes(key).data() + at) ^ own) & mask_;
+    };
+    if ((differs(0, first_word_) | differs(last_word_at_, last_word_)) != 0) return false;
+    return words_decide_ || matches_parts(key);
   }
   // Whether some key matches both.
   bool overlaps(const KeyPattern& other) const;
@@ -40,12 +48,18 @@ class KeyPattern {
   }
 
  private:
+  using Word = std::uint64_t;
+
+  bool matches_short(std::string_view key) const;
   bool matches_parts(std::string_view key) const;
 
   std::string text_;
   std::vector<Part> parts_;
   std::size_t prefix_size_;
-  bool is_only_prefix_;
+  // The prefix's first and last eight bytes. The mask leaves out those that a short one lacks.
+  Word first_word_ = 0, last_word_ = 0, mask_ = 0;
+  std::uint32_t last_word_at_ = 0;
+  bool words_decide_ = false;
 };
 
 }  // namespace tidecast

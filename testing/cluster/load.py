@@ -46,7 +46,7 @@ class Replay:
     def request(self, n, claim):
         clauses = [("REMOVE", key) if value is None else ("PUT", key, value)
                    for key, value in self.writes[n - 1].items()]
-        return encode("WRITE", "ONCE", "load", n, "CLAIM", claim, "DEFAULT", "count", bytes(8),
+        return encode("WRITE", "ONCE", "load", n, "CLAIM", claim, "DEFAULTINT", "count", 0,
                       "ADD", "count", 0, 1, *itertools.chain(*clauses))
 
     def value(self, key, n):
@@ -172,11 +172,15 @@ class Load:
         if self._failures:
             raise self._failures[0]
 
+    def _declare(self, client):
+        client.declare("count INT")
+
     def _write(self):
         for voter in itertools.cycle(VOTERS):
             try:
                 if not self._claim:
                     with Client(self._cluster.port(voter), timeout=2) as client:
+                        self._declare(client)
                         self._claim = client.claim_of("load")
                 with socket.create_connection(("127.0.0.1", self._cluster.port(voter)), 2) as connection:
                     if self._write_to(connection):

@@ -38,7 +38,22 @@ def connect(lab, files):  # noqa: F811
     return make
 
 
+def test_only_a_user_who_may_change_all_its_keys_may_declare_a_layout(lab, connect):  # noqa: F811
+    gateway, branch = connect("gateway"), connect("branch")
+    connect("desk").execute_command("LAYOUT limit:? INT")
+    for allowed in ("LAYOUT exposure:?:* INT", "LAYOUT order:1 INT", "LAYOUT limit:? INT"):
+        gateway.execute_command(allowed)
+    for client, command in [(gateway, "LAYOUT acct:? INT"), (gateway, "LAYOUT exposures:? INT"),
+                            (gateway, "LAYOUT DROP limit:?"), (branch, "LAYOUT limit:? INT")]:
+        with pytest.raises(redis.exceptions.NoPermissionError):
+            client.execute_command(command)
+    assert len(branch.execute_command("LAYOUTS")) == 4
+    eventually(lambda: "user 'gateway' runs LAYOUT 'order:1' 'INT'" in lab.log(0))
+
+
 def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
+    for keys in ("limit:?", "exposure:?", "order:?"):
+        connect("desk").execute_command("LAYOUT", keys, "INT")
     desk, gateway, branch = map(connect, ["desk", "gateway", "branch"])
     desk.execute_command(*ticketed(desk, *"PUTINT limit:7 100 PUT acct:7:a x PUT acct:8:a y".split()))
     claim = gateway.execute_command("CLAIM g")
@@ -62,6 +77,8 @@ def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
 
 
 def test_every_write_names_its_user(connect, login):  # noqa: F811
+    connect("ops").execute_command("LAYOUT missing INT")
+
     def send(user, count):
         pipeline = (client := connect(user)).pipeline(transaction=False)
         for number in range(count):
@@ -80,11 +97,11 @@ def test_every_write_names_its_user(connect, login):  # noqa: F811
                     ticketed(desk, "PUT", "order:ops", "y")]:
         switching.execute_command(*command)
     switching.execute()
-    lines = tidecast("changes", "--from", 1, "--json", *login("ops")).stdout.splitlines()
+    lines = tidecast("changes", "--from", 3, "--json", *login("ops")).stdout.splitlines()
     assert len(lines) == 3002
     for write in map(json.loads, lines):
         assert {change["key"] for change in write["changes"]} == {f"order:{write['user']}"}
-    text = tidecast("changes", "--from", 3002, *login("ops")).stdout
+    text = tidecast("changes", "--from", 3004, *login("ops")).stdout
     assert text.endswith(' - by "ops" put "order:ops" "y"\n')
 
 

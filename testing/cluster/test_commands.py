@@ -22,9 +22,11 @@ def run_tool(tool, lab, node, *arguments, stdin=b""):
 
 
 def test_clauses_run_in_order_and_reach_a_replica(lab):
-    key = b"\x00\r\n\xff"
+    key = b"k:\x00\r\n\xff"
+    lab.client().declare("k:? n INT rest BYTES")
     number = lab.client().call(
-        *lab.client().once("desk", 1), "ABSENT", key, "DEFAULT", key, int64(5, 0), "DEFAULT", key, "ignored",
+        *lab.client().once("desk", 1), "ABSENT", key, "DEFAULTFIELDS", key, 2, "n", 5, "rest", int64(0),
+        "DEFAULTFIELDS", key, 2, "n", 6, "rest", "ignored", "DEFAULT", "gone", "y",
         "ADD", key, 0, -7, "ATLEAST", key, 0, -2, "ATMOST", key, 0, -2, "PATCH", key, 8, int64(9),
         "PUT", "gone", "x", "REMOVE", "gone", "PUT", "empty", "")
     assert lab.read(6, key, "gone", "empty", after=number) == [number, int64(-2, 9), None, b""]
@@ -32,8 +34,9 @@ def test_clauses_run_in_order_and_reach_a_replica(lab):
 
 def test_a_failed_guard_names_its_clause_and_applies_nothing(lab):
     client = lab.client(patience=10)
-    first = client.call("PUT", "n", int64(1))
-    last = client.call("PUT", "n", int64(2**53 - 1))
+    client.declare("n value INT", "n value INT rest BYTES")
+    first = client.call("PUTINT", "n", 1)
+    last = client.call("PUTINT", "n", 2**53 - 1)
     for clause, reason in [(("ABSENT", "n"), "exists"), (("PATCH", "none", 0, "x"), "missing"),
                            (("PATCH", "n", 8, "x"), "range"), (("ATMOST", "n", 0, 0), "limit"),
                            (("UNCHANGED", "n", first), "changed")]:
@@ -45,7 +48,8 @@ def test_a_failed_guard_names_its_clause_and_applies_nothing(lab):
 
 def test_once_repeats_its_outcome_across_a_handover(lab):
     client = lab.client()
-    client.call("PUT", "n", int64(0))
+    client.declare("n INT")
+    client.call("PUTINT", "n", 0)
     fill = (*client.once("desk", 1), "ADD", "n", 0, 1)
     number = client.call(*fill)
     successor = client.call("HANDOVER")

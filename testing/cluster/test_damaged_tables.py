@@ -19,7 +19,9 @@ MISFIT = ("PATCH", "kept", 0, "V", "PATCH", "cut", 0, "B", "PATCH", "kept", 1, "
 def cluster(start_lab):
     """The table is large enough that its scrub takes seconds."""
     cluster = Cluster(start_lab(5, memory="256MiB"))
-    cluster.lab.converge(cluster.lab.client().call("PUTINT", "limit:7", 1000))
+    client = cluster.lab.client()
+    client.declare("limit:? INT")
+    cluster.lab.converge(client.call("WRITE", "PUTINT", "limit:7", 1000, "PUT", "note:7", "12345678"))
     return cluster
 
 
@@ -126,8 +128,8 @@ def put_back_pages(cluster, node, *write):
 
 
 @pytest.mark.parametrize("undone, clauses, verdict", [
-    (("PUT", "limit:7", ""), ("PATCH", "limit:7", 0, "B"), "GUARD 1 range"),
-    (("REMOVE", "limit:7"), ("PATCH", "limit:7", 0, "B"), "GUARD 1 missing"),
+    (("PUT", "note:7", ""), ("PATCH", "note:7", 0, "B"), "GUARD 1 range"),
+    (("REMOVE", "note:7"), ("PATCH", "note:7", 0, "B"), "GUARD 1 missing"),
     (("PUTINT", "limit:7", 10), ("ATLEAST", "limit:7", 0, 1000), "GUARD 1 limit"),
     (("PUT", "halt", 1), ("ABSENT", "halt"), "GUARD 1 exists")])
 def test_old_pages_in_the_primarys_table_decide_no_write(cluster, undone, clauses, verdict):

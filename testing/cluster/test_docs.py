@@ -84,7 +84,8 @@ def test_the_readme_names_every_known_issue():
 def test_the_readme_lists_each_issue_that_loses_data_or_answers_wrongly():
     heads = re.findall(r"^- \*\*(.+?)\*\*", section_of(README, "Known issues"), re.MULTILINE)
     listed = bugs_in(" ".join(heads))
-    assert listed and listed == issues_in(section_of(KNOWN_ISSUES, "Lost writes and wrong answers"))
+    assert listed == issues_in(section_of(KNOWN_ISSUES, "Lost writes and wrong answers"))
+    assert bool(listed) != ("None can lose data" in section_of(README, "Known issues"))
 
 
 def test_the_indexes_list_every_file():

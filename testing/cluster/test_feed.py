@@ -50,7 +50,7 @@ def test_a_stock_client_gets_whole_writes_by_prefix(lab, node):
     lab.read(node, "k")
     stock, call = redis.Redis(port=lab.node(node)["port"], client_name="+bytes"), lab.client().call
     cursor, _, none = stock.execute_command("CHANGES", "NOW")
-    first = call("WRITE", "PUTINT", "pos:1", 5, "PUT", "other", 1, "PUT", "order:1", "new")
+    first = call("WRITE", "PUT", "pos:1", 5, "PUT", "other", 1, "PUT", "order:1", "new")
     call(*lab.client().once("desk", 1), "PUT", "other", 2)
     last = call("WRITE", "PATCH", "order:1", 1, "o", "REMOVE", "pos:1")
     writes = []
@@ -59,7 +59,7 @@ def test_a_stock_client_gets_whole_writes_by_prefix(lab, node):
                                                 "WAIT", 5000)
         writes += more
     assert none == [] and [(number, changes) for number, _, changes in writes] == [
-        (first, [[b"put", b"pos:1", (5).to_bytes(8, "little")], [b"put", b"order:1", b"new"]]),
+        (first, [[b"put", b"pos:1", b"5"], [b"put", b"order:1", b"new"]]),
         (last, [[b"patch", b"order:1", 1, b"o"], [b"remove", b"pos:1"]])]
     eventually(lambda: stock.execute_command("CHANGES", f"@{writes[1][1]}")[2] == writes[1:])
 

@@ -14,32 +14,33 @@ from tidecast import Client, Reader, Write
 
 
 def test_integers_are_typed_and_shown_as_numbers(lab):
+    lab.client().declare("limit INT", "used INT", "none INT", "record tag TEXT 2 n INT")
     script = b"""PATIENCE 10000000
         WRITE TICKET %s PUTINT limit 10000000
-        WRITE TICKET %s PUT record 0123456789
+        WRITE TICKET %s PUTFIELDS record 2 tag 01 n 23456789
         WRITE TICKET %s PATCHINT record 2 -7
         CLAIM desk
-        WRITE ONCE desk 1 CLAIM 4 DEFAULTINT used 0 ADD used 0 250 ATMOST used 0 1000 EQUALS record 0 01
+        WRITE ONCE desk 1 CLAIM 12 DEFAULTINT used 0 ADD used 0 250 ATMOST used 0 1000 EQUALS record 0 01
         READINT limit 0 used 0 record 2 none 0\n""" % tuple(lab.client(0).call("TICKET", 3))
-    assert run_tool("redis-cli", lab, 0, stdin=script).split() == "OK 1 2 3 4 5 5 10000000 250 -7".split()
-    assert lab.read(5, "limit", "record", after=4)[1:] == [int64(10_000_000), b"01" + int64(-7)]
+    replies = run_tool("redis-cli", lab, 0, stdin=script).split()
+    assert replies == "OK 9 10 11 12 13 13 10000000 250 -7".split()
+    assert lab.read(5, "limit", "record", after=12)[1:] == [int64(10_000_000), b"01" + int64(-7)]
 
 
 def test_text_is_refused_with_its_reason_and_left_alone(lab):
-    client = lab.client()
-    client.call("PATIENCE", 10_000_000)
-    for request, text in enumerate(["10000000", "1,000,000", "unlimited", "1\xa0000\xa0000"], 1):
+    client = lab.client(patience=10)
+    for text in ["10000000", "1,000,000", "unlimited", "1\xa0000\xa0000"]:
         client.call("PUT", "limit", text)
-        assert refusal(client, "WRITE", "ATLEAST", "limit", 0, 10 ** 15).startswith("GUARD 0 text (")
-        assert "PUTINT" in refusal(client, *client.once("desk", request), "ADD", "limit", 0, -1)
-        assert "text" in refusal(client, "READINT", "limit", 0)
+        assert "no layout" in refusal(client, "WRITE", "ATLEAST", "limit", 0, 10 ** 15)
+        assert "no layout" in refusal(client, *client.once("desk", 1), "ADD", "limit", 0, -1)
+        assert refusal(client, "READINT", "limit", 0).startswith("ERR")
+        assert "does not fit" in refusal(client, "LAYOUT", "ADOPT", "limit", "INT")
         assert client.call("READ", "limit")[1] == text.encode()
+    client.declare("n INT")
     digits = int.from_bytes(b"00000000", "little")
     assert str(2**53 - 1) in refusal(client, "PUTINT", "n", digits)
-    assert refusal(client, *client.once("desk", 5), "PUTINT", "n", 0, "ADD", "n", 0, digits).startswith(
-        "GUARD 2 overflow")
+    assert str(2**53 - 1) in refusal(client, *client.once("desk", 1), "PUTINT", "n", 0, "ADD", "n", 0, digits)
     assert "whole number" in refusal(client, "PUTINT", "n", "1.5")
-    assert "too short" in refusal(client, "READINT", "limit", 4)
     assert refusal(client, "WRITE", "EQUALS", "limit", 0, "2") == "GUARD 0 differs"
 
 

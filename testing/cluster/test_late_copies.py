@@ -1,9 +1,17 @@
 """Requests whose first copy is still on its way when their name is forgotten, or passes to another."""
+import pytest
+
 from harness import eventually
 from resp_client import int64
 from test_commands import refusal
 
 FILL = ("DEFAULTINT", "position", 0, "ADD", "position", 0, 100)
+
+
+@pytest.fixture
+def lab(lab):
+    lab.client().declare("position INT")
+    return lab
 
 
 def position(lab):

@@ -47,7 +47,7 @@ def test_every_clause_takes_names(lab, client):
     assert refusal(client, *client.once("desk", 2), *trade) == "GUARD 2 limit"
     client.call("WRITE", *open_account(verb="DEFAULTFIELDS"), *open_account("account:8", "DEFAULTFIELDS"),
                 *words("PATCHINT account:8 limit -3 PATCH account:8 notes ab PATCH account:8 27 z"))
-    last = client.call(*words("PATCHFIELDS account:7 2 state shut limit 7"))
+    last = client.call(*words("PATCHFIELDS account:7 3 state shut notes .... limit 7"))
     assert refusal(client, *words("WRITE PATCHFIELDS account:7 2 state open limit 9 "
                                   "EQUALS account:7 state ope")) == "GUARD 1 differs"
     assert refusal(client, *words("WRITE ABSENT a PATCHFIELDS account:9 1 state a")) == "GUARD 1 missing"
@@ -77,8 +77,11 @@ WRONG_WRITES = [
     (words("PATCHFIELDS account:7 1 state too_long_"), "at most 8"),
     (["PATCHFIELDS", "account:7", 1, "state", b"\xff"], "UTF-8"),
     (words("PUTFIELDS other 1 limit 5"), "no layout"),
-    (words("ATMOST other limit 5"), "no layout"),
-    *[(words(f"{clause} {sign}{MOST + 1}"), "") for sign in ("", "-") for clause in (
+    *[(words(line), "no layout") for line in (
+        "ATMOST other limit 5", "ATLEAST other 0 5", "ADD other 0 5", "PUTINT other 5", "DEFAULTINT other 5",
+        "PATCHINT other 0 5", "ATMOSTKEY account:7 exposure other 0", "ATLEASTKEY other 4 account:7 limit")],
+    *[(words(f"{clause} {sign}{MOST + 1}"), f"{sign}{MOST + 1}")
+      for sign in ("", "-") for clause in (
         "PUTINT limit:7", "ADD account:7 exposure", "ATMOST account:7 limit", "PATCHFIELDS account:7 1 limit",
         "EQUALS account:7 limit")],
     *[(words(line), "only LAYOUT") for line in (
@@ -88,7 +91,7 @@ WRONG_WRITES = [
 
 
 def test_wrong_writes_are_refused_whole_and_take_no_number(lab, client):
-    last = client.call("WRITE", *open_account(), "PUTINT", "limit:7", 1000)
+    last = client.call("WRITE", *open_account(), "PUTINT", "limit:7", 1000, "PUT", "other", int64(1000, 5))
     once = client.once("desk", 1)
     for clause, why in WRONG_WRITES:
         error = refusal(client, *once, "PUT", "before", 1, *clause)

@@ -52,6 +52,8 @@ def test_a_limited_user_has_only_the_names_granted(connect):  # noqa: F811
 
 def test_a_bound_needs_the_right_to_read_it(connect):  # noqa: F811
     desk = connect("desk")
+    for keys in ("limit:?", "exposure:?"):
+        desk.execute_command("LAYOUT", keys, "INT")
     desk.execute_command(*ticketed(desk, *"PUTINT limit:7 1 PUTINT limit:8 1 PUTINT exposure:7 1".split()))
     blind = connect("blind")
     for verb in ("ATMOSTKEY", "ATLEASTKEY"):

@@ -14,6 +14,7 @@ from resp_client import int64
 @pytest.fixture
 def cluster(start_lab):
     cluster = Cluster(start_lab(5, memory="64MiB"))
+    cluster.lab.client().declare("limit:? INT")
     cluster.lab.converge(cluster.lab.client().call("PUTINT", "limit:7", 1000))
     return cluster
 

@@ -45,6 +45,22 @@ def test_its_five_folders_keep_every_write_with_its_claim_and_receipt(lab, tmp_p
     assert_discarded(lab, expected["lost"])
 
 
+def test_its_writer_goes_on_unchanged_once_its_layouts_are_adopted(lab, tmp_path, expected):
+    start_from(lab, tmp_path / "stopped")
+    client, claim = lab.client(), expected["claim"]
+    assert eventually(lambda: client.call("LASTONCE", "desk")) == 3
+    with pytest.raises(ReplyError, match="no layout"):
+        trade(client, claim, 4)
+    with pytest.raises(ReplyError, match="does not fit"):
+        client.declare("ADOPT state:? INT")
+    client.declare("ADOPT limit:? INT", "ADOPT exposure:? INT", "ADOPT floor:? INT")
+    assert trade(client, claim, 3) == expected["last"] < trade(client, claim, 4)
+    assert_book_holds(lab, 4)
+    client.call("WRITE", "ONCE", "desk", 5, "CLAIM", claim, "PUTINT", "limit:7", 49)
+    with pytest.raises(ReplyError, match="GUARD 2 limit"):
+        trade(client, claim, 6)
+
+
 def test_its_mirror_and_cursor_go_on_with_the_next_write(lab, tmp_path, expected):
     start_from(lab, tmp_path / "stopped")
     client = Client([lab.address(5)], timeout=60)

@@ -1,5 +1,6 @@
 """Guards that compare with a stored integer."""
 import re
+import shlex
 from pathlib import Path
 
 import pytest
@@ -11,21 +12,23 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_the_readmes_write_stops_approving_once_the_limit_is_lowered(lab):
-    limit, reserve = (line.split() for line in re.findall(
-        r"7400 ((?:PUTINT|WRITE) .*)", (ROOT / "README.md").read_text()))
+    layout, account, reserve = map(shlex.split, re.findall(
+        r"7400 ((?:LAYOUT|PUTFIELDS|WRITE) .*)", (ROOT / "README.md").read_text()))
     client = lab.client()
-    client.call(*limit)
+    client.call(*layout)
+    client.call(*account)
     reserve[reserve.index("$claim")] = client.call("CLAIM", reserve[2])
     client.call(*reserve)
-    client.call("PUTINT", "limit:42", 499)
-    with pytest.raises(ReplyError, match="GUARD 3 limit"):
+    client.call("PATCHINT", "account:42", "limit", 499)
+    with pytest.raises(ReplyError, match="GUARD 2 limit"):
         client.call(*reserve[:3], 2, *reserve[4:])
-    client.call("PUTINT", "limit:42", 500)
+    client.call("PATCHINT", "account:42", "limit", 500)
     client.call(*reserve[:3], 3, *reserve[4:])
 
 
 def test_each_is_one_clause_in_a_transaction_and_in_its_receipt(lab):
     client = lab.client()
+    client.declare("a INT", "b INT", "c INT")
     client.call("WRITE", "PUTINT", "a", 5, "PUTINT", "b", 6)
     once = f"WRITE ONCE desk 1 CLAIM {client.claim_of('desk')}"
     for command in ["MULTI", f"{once} ATMOSTKEY a 0 b 0", "WRITE ATLEASTKEY b 0 a 0 ABSENT a"]:

@@ -54,11 +54,22 @@ def older(*words, **options):
     return tidecast(*words, program=[OLDER], **options)
 
 
+class OlderLoad(Load):
+    """It began before there were layouts, so it sends a refused write again until its count has one."""
+
+    def _declare(self, client):
+        pass
+
+    def _take_reply(self, reply):
+        return b"layout" not in reply and super()._take_reply(reply)
+
+
 @pytest.mark.parametrize("verb", ["stop", "kill"])
 def test_no_write_is_lost_or_doubled(cluster, verb):
-    with Load(cluster, sizes=(10_000, 30_000)) as load:
+    with OlderLoad(cluster, sizes=(10_000, 30_000)) as load:
         eventually(lambda: all(cluster.counts("checkpoints", VOTERS).values()))
         cluster.upgrade(verb)
+        eventually(lambda: cluster.lab.client().declare("ADOPT count INT"))
         load.await_writes(100)
         cluster.run("wipe", "4,6")
         cluster.run("start", "4,6")

@@ -31,6 +31,7 @@ def trade(client, claim, request):
 def restore_a_book(lab, scratch):
     """Returns the number of a write that the restore lost."""
     client = lab.client()
+    client.declare("limit:? INT", "exposure:? INT", "floor:? INT")
     lab.converge(client.call(*client.once("setup", 1), "PUTINT", "limit:7", LIMIT, "PUTINT", "exposure:7", 0,
                              "PUTINT", "floor:7", -5, "PUT", "state:7", "open"))
     back_up(lab, scratch / "backup")

@@ -21,6 +21,7 @@ KEYS = [*ACCOUNTS, "empty", "sum", "gone", "filler", "k" * 256]
 def write_every_kind_of_record(lab, request):
     """Returns the last ONCE request."""
     client = lab.client()
+    client.declare("sum INT")
     for number, key in enumerate(ACCOUNTS):
         client.call("PUT", key, bytes([request + number]) * 40 * (number + 1))
     client.call("WRITE", "PUT", "empty", "", "PUT", KEYS[-1], request, "PUT", "gone", 1)

@@ -83,12 +83,13 @@ TEST(NamedRows, AnyLayoutsAndRecordsComeBackFromBothFormats) {
   const Layouts layouts = layouts_of(declarations);
   Random random(1);
   Pairs pairs{{"raw", "\xff"}, {"empty", ""}};
+  layouts::RecordMaker maker;
   for (int row = 0; row < 20'000; ++row) {
     const Layout& layout = layouts.all()[random.below(layouts.all().size())];
     std::string record;
     const std::size_t count = layout.required + random.below(layout.fields().size() - layout.required + 1);
     for (const layouts::Field& field : layout.fields().first(count))
-      layouts::append_field(field, awkward_word(field, random), record);
+      record += maker.set(field, awkward_word(field, random));
     pairs.emplace_back(fmt::format("{}{}", layout.pattern().prefix(), row), record);
   }
   for (const std::string& text : exports_of(declarations, pairs)) {

@@ -65,8 +65,7 @@ Row RowMaker::with_fields() {
     words_.emplace_back(field->name);
     words_.emplace_back(value);
   }
-  layouts::make_record(layout(), words_, record_);
-  return {key_, record_, layout_};
+  return {key_, record_.make(layout(), words_), layout_};
 }
 
 }  // namespace tidecast::bulk

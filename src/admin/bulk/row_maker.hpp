@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bulk/declarations.hpp"
+#include "layouts/record.hpp"
 
 namespace tidecast::bulk {
 
@@ -59,7 +60,7 @@ class RowMaker {
   std::vector<std::pair<const layouts::Field*, std::string>> values_;  // The first `count_` are this row's.
   std::size_t count_ = 0;
   std::vector<std::string_view> words_;
-  std::string record_;
+  layouts::RecordMaker record_;
 };
 
 }  // namespace tidecast::bulk

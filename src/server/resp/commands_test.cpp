@@ -54,7 +54,10 @@ TEST_F(Commands, RepliesKeepTheOrderOfARandomPipeline) {
 }
 
 TEST_F(Commands, TransactionsAreAllOrNothing) {
+  node->declare({"n INT"});
   const TestClient client = connect();
+  client.send_as_is("PUTFIELDS n 1 value 1 REMOVE a\n");
+  EXPECT_THAT(client.line(), HasSubstr("as many names and values"));
   client.expect("MULTI\nPUT a 1\nDISCARD\nMULTI\nEXEC\n", "+OK\r\n+QUEUED\r\n+OK\r\n+OK\r\n*0\r\n");
   for (const char* bad :
        {"PUT a\n", "READ a\n", "WRITE ONCE me 1 CLAIM 1\n", "WRITE ADD a 0 x\n", "INFO\n", "MULTI\n"}) {
@@ -63,7 +66,7 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
     EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-EXECABORT"));
   }
   EXPECT_EQ(client.ask("EXEC\n"), "-ERR EXEC without MULTI");
-  client.expect("MULTI\nWRITE ONCE me 1 CLAIM 1\nWRITE ADD a 0 1\nEXEC\n",
+  client.expect("MULTI\nWRITE ONCE me 1 CLAIM 1\nWRITE ADD n 0 1\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:1\r\n:1\r\n");
   client.expect("MULTI\nREAD a\nREADAFTER 1 a b\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*2\r\n:1\r\n$-1\r\n*3\r\n:1\r\n$-1\r\n$-1\r\n");
@@ -92,7 +95,7 @@ TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
 
 TEST_F(Commands, IntegersOfManyLargeValuesAreReadInOneTurn) {
   node->change([](table::Table& table) {
-    const std::string entry = layouts::entry_of({"k:?", "n", "INT", "rest", "BYTES"});
+    const std::string entry = layouts::test::active({"k:? n INT rest BYTES"}).entry();
     EXPECT_TRUE(table.put(table::user(layouts::kLayoutsKey), to_bytes(entry), {}));
   });
   const TestClient client = connect();
@@ -140,13 +143,18 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
       {"WRITE ONCE me 0\n", "request number"},
       {"WRITE PUT k v FLY\n", "unknown clause 'FLY' at index 1"},
       {"WRITE PATCH k 0\n", "PATCH key offset bytes"},
-      {"WRITE ATMOSTKEY k 0 j\n", "ATMOSTKEY key offset bound_key bound_offset"},
+      {"WRITE ATMOSTKEY k 0 j\n", "ATMOSTKEY key field bound_key bound_field"},
       {"WRITE ATLEASTKEY k 0 j -1\n", "an offset"},
       {"WRITE ATMOSTKEY k 0 j 0 FLY\n", "unknown clause 'FLY' at index 1"},
       {request({"WRITE", "ATMOSTKEY", "k", "0", std::string(kMaxKeyBytes + 1, 'j'), "0"}), "key too long"},
       {"PATCH k -1 v\n", "offset"},
       {"PUT k v PUT j w\n", "PUT key value"},
-      {"WRITE ATMOST k 0 9223372036854775808\n", "amount"},
+      {"WRITE ATMOST k 0 9223372036854775808\n", "an integer"},
+      {"WRITE ATMOST k 0 1\n", "no layout"},
+      {"WRITE PUTFIELDS k 2 a 1\n", "PUTFIELDS key count name value"},
+      {"PATCHFIELDS k 0 a 1\n", "a count of fields"},
+      {"LAYOUT DROP a b\n", "LAYOUT DROP pattern"},
+      {"LAYOUT ADOPT a\n", "a pattern and fields"},
       {"READAFTER 9007199254740992 k\n", "sequence number"},
       {"READRANGE k 0 8 j\n", "key offset length"},
       {"READRANGE k -1 8\n", "an offset"},
@@ -168,7 +176,8 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
   EXPECT_EQ(client.ask(repeat("WRITE", 4, {"PUT", "k", largest.substr(1)})), ":1");
   EXPECT_EQ(client.ask(repeat("WRITE", kMaxClauses, {"PATCH", std::string(kMaxKeyBytes, 'k'), "0", ""})),
             ":2");
-  const std::string half(kMaxKeyBytes / 2, 'k');
+  node->declare({"n:? INT"});
+  const std::string half = "n:" + std::string(kMaxKeyBytes / 2 - 2, 'k');
   EXPECT_EQ(client.ask(repeat("WRITE", kMaxClauses, {"ATMOSTKEY", half, "0", half, "0"})), ":3");
 }
 

@@ -64,7 +64,7 @@ Declaration::Step Declaration::declare(const Layouts& in_force, const Layout* fo
     return has_scanned(*wanted_) ? make_pending(in_force, *wanted_) : scan(*wanted_);
   }
   if (!wanted_->is_start_of(*found) || wanted_->fields().size() < found->required) {
-    fail("ERR another LAYOUT for this pattern is unfinished: wait for it, or send it again: LAYOUT {}",
+    fail("ERR another LAYOUT for this pattern is unfinished: wait for it, or send it again: LAYOUT ADOPT {}",
          fmt::join(found->words(), " "));
   }
   if (!has_scanned(*found)) return scan(*found);

@@ -1,73 +1,147 @@
 #include "resp/field_rules.hpp"
 
-#include "layouts/record.hpp"
-#include "resp/words.hpp"
+#include <bitset>
+
+#include "base/integer.hpp"
 
 namespace tidecast::resp {
 namespace {
 
+using layouts::Field;
 using layouts::Layout;
+using writes::Verb;
 
 void check_not_reserved(std::string_view key) {
-  if (key == layouts::kLayoutsKey) fail("ERR only LAYOUT changes the key {}", layouts::kLayoutsKey);
+  if (key == layouts::kLayoutsKey) fail("only LAYOUT changes the key {}", layouts::kLayoutsKey);
+}
+
+// Neither a patch nor a comparison knows a value's length.
+[[gnu::always_inline]] inline const Field& sized_field(const Layout& layout, std::string_view word) {
+  const Field& field = field_of(layout, word);
+  if (field.takes_rest())
+    fail("the field {} has no size, so only PUTFIELDS can set it, and EQUALS cannot test it", field.name);
+  return field;
 }
 
 }  // namespace
 
-const Layout& FieldRules::active_layout(std::string_view key) {
-  const Layout* const layout = layout_of(key);
+void FieldRules::attempt(auto rule) try {
+  if (refusal_.empty()) rule();
+} catch (const Error& error) {
+  refusal_ = with_code(error.what());
+}
+
+const Layout& FieldRules::active_layout(std::string_view key) const {
+  const Layout* const layout = layouts_->of_key(key);
   if (!layout) {
-    fail("ERR {} has no layout, and so no fields: declare one, as in LAYOUT account:? limit INT exposure INT",
+    check_not_reserved(key);
+    fail("the key {} has no layout, so it has no fields or integers: declare one, as in LAYOUT limit:? INT",
          quote(key));
   }
   if (!layout->is_active) {
-    fail("ERR the layout {} is pending: wait for its LAYOUT command, or send that again if it was cut short",
+    fail("the layout {} is pending: wait for its LAYOUT command, or send that again if it was cut short",
          quote(layout->pattern().text()));
   }
   return *layout;
 }
 
 void FieldRules::refuse_integer(std::string_view key, std::string_view word) {
-  fail("ERR the field {} of {} is not an INT", layouts::field_of(active_layout(key), word).name, quote(key));
+  attempt(
+      [&] { fail("the field {} of {} is not an INT", field_of(active_layout(key), word).name, quote(key)); });
+}
+
+void FieldRules::refuse_raw(std::string_view key, bool is_patch) {
+  attempt([&] {
+    check_not_reserved(key);
+    const Layout& layout = *layouts_->of_key(key);
+    fail("the key {} has the layout {}, so {}", quote(key), quote(layout.pattern().text()),
+         is_patch                 ? "raw bytes must lie within one BYTES field: use PATCHFIELDS"
+         : layout.is_one_number() ? "it takes no raw bytes: use PUTINT or DEFAULTINT"
+                                  : "it takes no raw bytes: use PUTFIELDS or DEFAULTFIELDS");
+  });
+}
+
+void FieldRules::refuse_amount(std::int64_t amount) {
+  attempt([&] { fail("an integer must be from {} to {}, not {}", -kMaxInteger, kMaxInteger, amount); });
+}
+
+std::uint32_t FieldRules::raw_patch(std::string_view key, std::string_view name, std::size_t size) {
+  std::uint32_t offset = 0;
+  attempt([&] { offset = field_of(active_layout(key), name).offset; });
+  check_raw_patch(key, offset, size);
+  return offset;
 }
 
 void FieldRules::check_lone_integer(std::string_view key) {
-  check_not_reserved(key);
-  if (!layout_of(key)) return;  // UNDECLARED
-  const Layout& layout = active_layout(key);
-  if (layout.required != 1 || layout.fields()[0].type != layouts::Type::integer) {
-    fail("ERR a record of the layout {} is not one INT: write it with PUTFIELDS or DEFAULTFIELDS",
-         quote(layout.pattern().text()));
+  attempt([&] {
+    const Layout& layout = active_layout(key);
+    if (layout.required != 1 || layout.fields()[0].type != layouts::Type::integer) {
+      fail("a record of the layout {} is not one INT: write it with PUTFIELDS or DEFAULTFIELDS",
+           quote(layout.pattern().text()));
+    }
+  });
+}
+
+writes::WriteEncoder FieldRules::add(Verb verb, std::string_view key, Words fields,
+                                     writes::WriteEncoder encoder, WriteTally& tally) {
+  encoder.hash_instead(verb, key, fields);
+  attempt([&] {
+    const Layout& layout = active_layout(key);
+    writes::Clause clause{.verb = verb, .key = key};
+    if (verb == Verb::patch) return add_patches(clause, layout, fields, encoder, tally);
+    verb == Verb::equals ? make_comparison(clause, layout, fields) : make_whole(clause, layout, fields);
+    tally.add_bytes(clause.bytes.size());
+    encoder.add(clause);
+  });
+  encoder.resume_hash();
+  return encoder;
+}
+
+void FieldRules::make_whole(writes::Clause& clause, const Layout& layout, Words fields) {
+  clause.bytes = record_.make(layout, fields);
+  if (clause.verb == Verb::set_default && layout.required < layout.fields().size())
+    clause.number = std::min<std::int64_t>(std::ssize(clause.bytes), layout.fields().back().least_end());
+}
+
+void FieldRules::make_comparison(writes::Clause& clause, const Layout& layout, Words name_and_value) {
+  const Field& field = sized_field(layout, name_and_value[0]);
+  clause.offset = field.offset;
+  clause.bytes = record_.set(field, name_and_value[1]);
+  // Only zeros follow a text's first.
+  if (field.type == layouts::Type::text && field.size > writes::kMaxEqualsBytes)
+    clause.bytes = clause.bytes.substr(0, name_and_value[1].size() + 1);
+  WriteTally::check_equals(clause.bytes.size());
+}
+
+// Fields that follow each other in the record too are one patch.
+void FieldRules::add_patches(writes::Clause patch, const Layout& layout, Words fields,
+                             writes::WriteEncoder& encoder, WriteTally& tally) {
+  const auto add_patch = [&] {
+    tally.add_bytes(patch.bytes.size());
+    encoder.add(patch);
+  };
+  std::bitset<Layout::kMostFields> is_given;
+  for (; !fields.empty(); fields = fields.subspan(2)) {
+    const Field& field = sized_field(layout, fields[0]);
+    auto was_given = is_given[&field - layout.fields().data()];
+    if (was_given) fail("the field {} is given twice", field.name);
+    was_given = true;
+    const std::string_view bytes = record_.set(field, fields[1]);
+    if (!patch.bytes.empty() && patch.bytes.end() == bytes.begin()) {
+      patch.bytes = {patch.bytes.begin(), bytes.end()};
+      continue;
+    }
+    if (!patch.bytes.empty()) {
+      add_patch();
+      tally.add_clause();
+      tally.add_bytes(patch.key.size());
+      ++tally.further_fields;
+      patch.number = writes::kFurtherField;
+    }
+    patch.offset = field.offset;
+    patch.bytes = bytes;
   }
-}
-
-void FieldRules::check_raw_value(std::string_view key) {
-  check_not_reserved(key);
-  if (const Layout* const layout = layout_of(key)) {
-    fail("ERR {} has the layout {}, so it takes no raw bytes: write it with {}", quote(key),
-         quote(layout->pattern().text()),
-         layout->is_one_number() ? "PUTINT or DEFAULTINT" : "PUTFIELDS or DEFAULTFIELDS");
-  }
-}
-
-void FieldRules::check_raw_patch(std::string_view key, std::uint32_t offset, std::size_t size) {
-  check_not_reserved(key);
-  if (const Layout* const layout = layout_of(key); layout && !layout->takes_any_bytes(offset, size)) {
-    fail("ERR {} has the layout {}, so raw bytes must lie within one BYTES field: use PATCHFIELDS",
-         quote(key), quote(layout->pattern().text()));
-  }
-}
-
-// What an earlier release has stored under the layouts' key must be removable.
-void FieldRules::check_removal(std::string_view key) const {
-  if (layouts_.version() != layouts::Version::none) check_not_reserved(key);
-}
-
-const layouts::Field& FieldRules::sized_field(std::string_view key, std::string_view word) {
-  const layouts::Field& field = layouts::field_of(active_layout(key), word);
-  if (field.takes_rest())
-    fail("ERR the field {} has no size, so only PUTFIELDS can set it, and EQUALS cannot test it", field.name);
-  return field;
+  add_patch();
 }
 
 }  // namespace tidecast::resp

@@ -1,50 +1,72 @@
 #pragma once
 
-#include "base/short_bytes.hpp"
 #include "layouts/layouts.hpp"
+#include "layouts/record.hpp"
+#include "resp/words.hpp"
+#include "resp/write_tally.hpp"
+#include "writes/write_encoder.hpp"
 
 namespace tidecast::resp {
 
-// What layouts let the clauses of one write do with a key, and where its fields lie. Each call throws an
-// Error for the client if they refuse. A `word` is a field's name or its offset.
+// What layouts let the clauses of a write do with a key, and where its fields lie. A refusal is kept and not
+// thrown, and the results that follow it mean nothing.
 class FieldRules {
  public:
-  explicit FieldRules(const layouts::Layouts& layouts) : layouts_(layouts) {}
+  // The layouts must outlast the write.
+  void begin_write(const layouts::Layouts& layouts) {
+    layouts_ = &layouts;
+    refusal_.clear();
+  }
+  // The first, as an error for the client, or else empty.
+  const std::string& refusal() const { return refusal_; }
 
-  // For a guard, a sum or PATCHINT. Returns the offset.
-  [[gnu::always_inline]] std::uint32_t integer(std::string_view key, std::string_view word) {
-    const layouts::Layout* const layout = layout_of(key);
-    const layouts::Field* const field = layout && layout->is_active ? layout->find(word) : nullptr;
-    if (!field || field->type != layouts::Type::integer) [[unlikely]]
-      refuse_integer(key, word);
-    return field->offset;
+  // For a guard, a sum or PATCHINT, whose `word` has that id. Returns the offset.
+  [[gnu::always_inline]] std::uint32_t integer(std::string_view key, std::string_view word,
+                                               layouts::FieldId id) {
+    const layouts::Layout* const layout = layouts_->of_key(key);
+    const layouts::Field* const field = layout && layout->is_active ? layout->find(id) : nullptr;
+    if (field && field->type == layouts::Type::integer) [[likely]]
+      return field->offset;
+    refuse_integer(key, word);
+    return 0;
+  }
+  // For PATCH.
+  [[gnu::always_inline]] void check_raw_patch(std::string_view key, std::uint32_t offset, std::size_t size) {
+    const layouts::Layout* const layout = layouts_->of_key(key);
+    if (layout ? !layout->takes_any_bytes(offset, size) : key == layouts::kLayoutsKey) refuse_raw(key, true);
+  }
+  // For PATCH with a name. Returns the offset.
+  std::uint32_t raw_patch(std::string_view key, std::string_view name, std::size_t size);
+  // For PUT and DEFAULT.
+  [[gnu::always_inline]] void check_raw_value(std::string_view key) {
+    if (layouts_->of_key(key) || key == layouts::kLayoutsKey) refuse_raw(key, false);
   }
   // For PUTINT and DEFAULTINT.
   void check_lone_integer(std::string_view key);
-  // For PUT and DEFAULT.
-  void check_raw_value(std::string_view key);
-  // For PATCH.
-  void check_raw_patch(std::string_view key, std::uint32_t offset, std::size_t size);
-  void check_removal(std::string_view key) const;
-  // For PATCHFIELDS and EQUALS, which cannot change or compare a value's length.
-  const layouts::Field& sized_field(std::string_view key, std::string_view word);
-  const layouts::Layout& active_layout(std::string_view key);
-
-  // Clauses tend to repeat the key of the one before.
-  [[gnu::always_inline]] const layouts::Layout* layout_of(std::string_view key) {
-    if (!last_layout_ || !equal_short(key, last_key_)) {
-      last_layout_ = layouts_.of_key(key);
-      last_key_ = key;
-    }
-    return last_layout_;
+  // What an earlier release has stored under the layouts' key must be removable.
+  void check_removal(std::string_view key) {
+    if (key == layouts::kLayoutsKey && layouts_->version() != layouts::Version::none) refuse_raw(key, false);
   }
+  [[gnu::cold]] void refuse_amount(std::int64_t amount);
+
+  // For PUTFIELDS, DEFAULTFIELDS, PATCHFIELDS and EQUALS with a name. `fields` are names and values in turns.
+  // The tally has the clause and its key. The encoder is passed by value, so its caller's stays in registers.
+  writes::WriteEncoder add(writes::Verb verb, std::string_view key, Words fields,
+                           writes::WriteEncoder encoder, WriteTally& tally);
 
  private:
-  [[noreturn]] void refuse_integer(std::string_view key, std::string_view word);
+  void attempt(auto rule);
+  const layouts::Layout& active_layout(std::string_view key) const;
+  [[gnu::cold]] void refuse_integer(std::string_view key, std::string_view word);
+  [[gnu::cold]] void refuse_raw(std::string_view key, bool is_patch);
+  void make_whole(writes::Clause& clause, const layouts::Layout& layout, Words fields);
+  void make_comparison(writes::Clause& clause, const layouts::Layout& layout, Words name_and_value);
+  void add_patches(writes::Clause patch, const layouts::Layout& layout, Words fields,
+                   writes::WriteEncoder& encoder, WriteTally& tally);
 
-  const layouts::Layouts& layouts_;
-  std::string_view last_key_;
-  const layouts::Layout* last_layout_ = nullptr;
+  const layouts::Layouts* layouts_ = nullptr;
+  std::string refusal_;
+  layouts::RecordMaker record_;
 };
 
 }  // namespace tidecast::resp

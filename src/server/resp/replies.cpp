@@ -7,9 +7,6 @@
 namespace tidecast::resp {
 namespace {
 
-constexpr std::string_view kWhyText =
-    " (those eight bytes are text, or else no int64 within 2^53 of zero: store numbers with PUTINT)";
-
 std::string describe_misdirection(const Address& primary, table::Condition condition) {
   if (table::is_of_site(condition))
     return fmt::format("NOTLIVE {} (this site takes no write now, and applied none of this one)",
@@ -21,9 +18,8 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
                              table::Condition condition, bool numbers_guards) {
   switch (outcome.status) {
     case writes::Status::guard:
-      return fmt::format("GUARD {} {}{}{}", outcome.clause, name(outcome.reason),
-                         numbers_guards ? fmt::format(" {}", batch.decided_at.value) : "",
-                         outcome.reason == writes::GuardReason::text ? kWhyText : "");
+      return fmt::format("GUARD {} {}{}", outcome.clause, name(outcome.reason),
+                         numbers_guards ? fmt::format(" {}", batch.decided_at.value) : "");
     case writes::Status::out_of_order: return fmt::format("OUTOFORDER {}", outcome.number);
     case writes::Status::full: return "FULL the table has no room for this write";
     case writes::Status::different_body: return "ERR this ONCE number was used for a different write";

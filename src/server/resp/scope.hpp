@@ -18,7 +18,7 @@ struct Scope {
   std::string user{};
 
   // All throw an Error for the client.
-  void check_write(std::string_view key) const {
+  [[gnu::always_inline]] void check_write(std::string_view key) const {
     if (!writable.empty() && !grants_one(writable, key))
       fail("NOPERM this user may not change {}", quote(key));
   }
@@ -27,7 +27,7 @@ struct Scope {
     if (!writable.empty() && !grants_all_under(writable, keys.prefix()))
       fail("NOPERM this user may not change every key of {}", quote(keys.text()));
   }
-  void check_read(std::string_view key) const {
+  [[gnu::always_inline]] void check_read(std::string_view key) const {
     if (!readable.empty() && !grants_one(readable, key) && !grants_one(writable, key) &&
         key != layouts::kLayoutsKey)
       fail("NOPERM this user may not read {}", quote(key));

@@ -73,16 +73,18 @@ class Ticketed : public ServerTest {
 };
 
 TEST_F(Ticketed, ACopyIsInDoubtWhateverItsClausesAndItsConnectionGoesOn) {
+  node->declare({"n INT"});
   const std::string start = write();
-  bare().expect(start + " PUT k v ADD k 0 1\n", ":1\r\n");
+  bare().expect(start + " PUT k v ADD n 0 1\n", ":1\r\n");
   const TestClient client = bare();
-  for (const char* clauses : {" PUT k v ADD k 0 1\n", " FLY\n", " ABSENT k\n"})
+  for (const char* clauses : {" PUT k v ADD n 0 1\n", " PUT n v\n", " FLY\n", " ABSENT k\n"})
     EXPECT_THAT(client.ask(start + clauses), StartsWith(kUnknown));
   client.expect(write() + " PUT k w\n", ":2\r\n");
 }
 
 TEST_F(Ticketed, EveryRefusalSpendsTheTicketSoThatNoLateCopyBeliesIt) {
   for (const auto& [clauses, refusal] : {std::pair{" FLY\n", "-ERR"},
+                                         {" PUTINT k 1\n", "-ERR the key 'k' has no layout"},
                                          {" PUT k v ABSENT k\n", "-GUARD 1 "},
                                          {" ONCE c 1 CLAIM 1 PUT k v\n", "-ERR a write takes ONCE or"},
                                          {" PUT k v\n", "-NOTPRIMARY"}}) {
@@ -116,10 +118,11 @@ TEST_F(Ticketed, AWriteThatWaitsForRoomKeepsItsTicket) {
 }
 
 TEST_F(Ticketed, NothingChangesWithoutAnIdentity) {
+  node->declare({"n INT"});
   const TestClient client = bare();
   client.expect("CLIENT SETNAME desk+noresend\n" + write() + " PUT k v\n", "+OK\r\n:1\r\n");
   for (const std::string sent : {"PUT k v\n", "PATCH k 0 v\n", "REMOVE k\n", "WRITE DEFAULT k v\n",
-                                 "WRITE ADD k 0 1\n", "WRITE FORGET c\n", "WRITE UNCHANGED k 0 REMOVE k\n"}) {
+                                 "WRITE ADD n 0 1\n", "WRITE FORGET c\n", "WRITE UNCHANGED k 0 REMOVE k\n"}) {
     EXPECT_THAT(client.ask(sent), HasSubstr("ONCE or a ticket"));
     client.expect("MULTI\n" + sent, "+OK\r\n+QUEUED\r\n");
     EXPECT_THAT(client.ask("EXEC\n"), HasSubstr("ONCE or a ticket"));

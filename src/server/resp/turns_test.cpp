@@ -54,7 +54,7 @@ class Turns : public table::TableFileTest, public testing::WithParamInterface<st
       put(key_of("long", member), std::string(1000, '\0'), 1);
       put(key_of("empty", member), "", 1);
     }
-    put(layouts::kLayoutsKey, layouts::entry_of({"p:?:*", "n", "INT", "rest", "BYTES"}), 1);
+    put(layouts::kLayoutsKey, layouts::test::active({"p:?:* n INT rest BYTES"}).entry(), 1);
     put("huge", std::string(250'000, '.'), 1);
     table->discard({2}, {8});
     table->publish({9});

@@ -89,7 +89,8 @@ using ConfirmedReads = ServerTest;
 TEST_F(ConfirmedReads, NoCommandShowsTheTableBeforeItsRoundTrip) {
   config.timers.confirm_reads = true;
   node->change([](table::Table& table) {
-    EXPECT_TRUE(table.put(table::user(layouts::kLayoutsKey), to_bytes(layouts::entry_of({"k", "INT"})), {}));
+    EXPECT_TRUE(
+        table.put(table::user(layouts::kLayoutsKey), to_bytes(layouts::test::active({"k INT"}).entry()), {}));
   });
   node->change([](table::Table& table) { table.publisher().confirm_before(Clock::now()); });
   const TestClient client = connect_raw();

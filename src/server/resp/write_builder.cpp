@@ -2,12 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <bitset>
 #include <limits>
 
 #include "base/integer.hpp"
-#include "layouts/record.hpp"
-#include "resp/field_rules.hpp"
 #include "writes/write_encoder.hpp"
 
 namespace tidecast::resp {
@@ -34,15 +31,15 @@ struct Grammar {
 constexpr std::array<Grammar, 20> kClauses{{
     {"ADD", Verb::add, 4, "key field delta", Operand::number},
     {"ONCE", Verb::once, 3, "client n CLAIM claim"},
-    {"PATCH", Verb::patch, 4, "key offset bytes"},
-    {"PUT", Verb::put, 3, "key value"},
+    {"PATCHFIELDS", Verb::patch, 5, "key count name value [name value ...]", Operand::fields},
     {"ATMOST", Verb::at_most, 4, "key field n", Operand::number},
     {"ATLEAST", Verb::at_least, 4, "key field n", Operand::number},
     {"ATMOSTKEY", Verb::at_most_loaded, 5, "key field bound_key bound_field"},
     {"ATLEASTKEY", Verb::at_least_loaded, 5, "key field bound_key bound_field"},
-    {"PATCHFIELDS", Verb::patch, 5, "key count name value [name value ...]", Operand::fields},
     {"PUTFIELDS", Verb::put, 5, "key count name value [name value ...]", Operand::fields},
     {"DEFAULTFIELDS", Verb::set_default, 5, "key count name value [name value ...]", Operand::fields},
+    {"PATCH", Verb::patch, 4, "key offset bytes"},
+    {"PUT", Verb::put, 3, "key value"},
     {"DEFAULT", Verb::set_default, 3, "key value"},
     {"REMOVE", Verb::remove, 2, "key"},
     {"UNCHANGED", Verb::unchanged, 3, "key seq"},
@@ -79,17 +76,6 @@ constexpr std::array<Grammar, 20> kClauses{{
   }
 }
 
-[[gnu::always_inline]] inline void count_bytes(Verb verb, std::size_t of_key, std::size_t others,
-                                               WriteBuilder::Tally& tally) {
-  if (verb == Verb::equals && others > writes::kMaxEqualsBytes) {
-    fail("ERR EQUALS compares at most {} bytes", writes::kMaxEqualsBytes);
-  }
-  if (tally.bytes + of_key + others > kMaxWriteBytes) {
-    fail("ERR write too large: the limit is {} bytes of keys and values", kMaxWriteBytes);
-  }
-  tally.bytes += of_key + others;
-}
-
 [[gnu::always_inline]] inline void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
   check_key(clause.key);
   if (clause.verb == Verb::once) {
@@ -104,9 +90,9 @@ constexpr std::array<Grammar, 20> kClauses{{
   if (clause.verb == Verb::forget && ++tally.forgets > kMaxForgets) {
     fail("ERR too many FORGET clauses: the limit is {} in a write", kMaxForgets);
   }
-  if (clause.verb != Verb::load && ++tally.clauses > kMaxClauses)
-    fail("ERR too many clauses: the limit is {} in a write", kMaxClauses);
-  count_bytes(clause.verb, clause.key.size(), clause.bytes.size(), tally);
+  if (clause.verb == Verb::equals) WriteTally::check_equals(clause.bytes.size());
+  if (clause.verb != Verb::load) tally.add_clause();
+  tally.add_bytes(clause.key.size() + clause.bytes.size());
 }
 
 // A later command of a transaction has no once, and the whole is encoded again.
@@ -136,12 +122,12 @@ constexpr std::size_t kRoomBytes = kMaxWriteBytes + kMostEncoded * writes::Write
 // the same reason a write is taken to its end after the layouts have refused it.
 class WriteBuilder::Build {
  public:
-  Build(WriteBuilder& builder, Words words, Tally& tally, const Scope& scope, const layouts::Layouts& layouts)
+  Build(WriteBuilder& builder, Words words, Tally& tally, const Scope& scope)
       : builder_(builder),
         words_(words),
         tally_(tally),
         scope_(scope),
-        rules_(layouts),
+        rules_(builder.rules_),
         encoder_(builder.room_.get()),
         amendment_(builder.amendments_.data()) {}
 
@@ -153,7 +139,7 @@ class WriteBuilder::Build {
     std::byte* const room = builder_.room_.get();
     if (lacks_book_) mark_lack_of_book(room);
     const Bytes write = encoder_.finish();
-    if (is_refused_) throw Refused(builder_.refusal_, cut_to_question(room));
+    if (!rules_.refusal().empty()) throw Refused(rules_.refusal(), cut_to_question(room));
     for (const Amendment& each : std::span(builder_.amendments_.data(), amendment_)) {
       store_at(each.clause + offsetof(writes::ClauseHead, offset), each.offset);
       if (writes::EncodedClause(each.clause).verb() == Verb::unchanged)
@@ -172,7 +158,7 @@ class WriteBuilder::Build {
   [[gnu::always_inline]] void take(const Grammar& grammar) {
     if (words_.size() < grammar.words) refuse_words(grammar);
     if (grammar.operand == Operand::fields) return take_fields(grammar);
-    if (grammar.verb == Verb::equals && is_name(words_[2])) return take_equals(grammar);
+    if (grammar.verb == Verb::equals && is_name(words_[2])) return add_typed(Verb::equals, 2, 1);
     const Words words = words_;
     words_ = words_.subspan(grammar.words);
     if (grammar.verb == Verb::at_most_loaded || grammar.verb == Verb::at_least_loaded)
@@ -181,18 +167,15 @@ class WriteBuilder::Build {
     writes::Clause clause{.verb = grammar.verb, .key = words[1]};
     const bool is_number = grammar.operand == Operand::number;
     const std::string_view operand = words[grammar.words - 1];
-    const std::int64_t number =
-        is_number ? to_amount(operand, writes::reads_number(grammar.verb) && !rules_.layout_of(clause.key))
-                  : 0;
+    const std::int64_t number = is_number ? to_amount(operand) : 0;
     const std::string_view bytes = is_number ? to_text(bytes_of(number)) : operand;
     switch (grammar.verb) {
       case Verb::put:
       case Verb::set_default:
         clause.bytes = bytes;
         add(clause);
-        return consult(
-            [&] { is_number ? rules_.check_lone_integer(clause.key) : rules_.check_raw_value(clause.key); });
-      case Verb::remove: add(clause); return consult([&] { rules_.check_removal(clause.key); });
+        return is_number ? rules_.check_lone_integer(clause.key) : rules_.check_raw_value(clause.key);
+      case Verb::remove: add(clause); return rules_.check_removal(clause.key);
       case Verb::patch: clause.bytes = bytes; return add_at(clause, words[2], is_number);
       case Verb::equals:
         clause.offset = to_offset(words[2]);
@@ -214,38 +197,31 @@ class WriteBuilder::Build {
   }
 
   // An earlier release took any int64, and may have applied this write.
-  [[gnu::always_inline]] std::int64_t to_amount(std::string_view word, bool is_undeclared) {
+  [[gnu::always_inline]] std::int64_t to_amount(std::string_view word) {
     const std::int64_t number = to_number(word, "an integer", Limits::min(), Limits::max());
-    if (!is_integer(number) && !is_undeclared)
-      consult([&] {
-        fail("ERR an integer must lie from {} to {}, not at {}", -kMaxInteger, kMaxInteger, number);
-      });
+    if (!is_integer(number)) rules_.refuse_amount(number);
     return number;
   }
 
   // For a clause on an integer, or on raw bytes, at a field's name or an offset.
   [[gnu::always_inline]] void add_at(writes::Clause clause, std::string_view word, bool is_on_integer) {
-    const bool has_name = is_name(word);
-    if (!has_name) clause.offset = to_offset(word);
+    if (is_name(word)) {
+      const layouts::FieldId id = layouts::id_of_name(word);
+      add(clause);
+      store_at(encoder_.last() + offsetof(writes::ClauseHead, hash), id);
+      *amendment_++ = {encoder_.last(), is_on_integer
+                                            ? rules_.integer(clause.key, word, id)
+                                            : rules_.raw_patch(clause.key, word, clause.bytes.size())};
+      return;
+    }
+    clause.offset = to_offset(word);
     add(clause);
-    if (has_name)
-      store_at(encoder_.last() + offsetof(writes::ClauseHead, hash), XXH3_64bits(word.data(), word.size()));
-    consult([&]() __attribute__((always_inline)) {
-      if (is_on_integer && !has_name && !rules_.layout_of(clause.key))
-        return rules_.check_raw_patch(clause.key, 0, 0);  // UNDECLARED
-      std::uint32_t offset = clause.offset;
-      if (is_on_integer) {
-        offset = rules_.integer(clause.key, word);
-      } else {
-        if (has_name) offset = layouts::field_of(rules_.active_layout(clause.key), word).offset;
-        rules_.check_raw_patch(clause.key, offset, clause.bytes.size());
-      }
-      *amendment_++ = {encoder_.last(), offset};
-    });
+    if (!is_on_integer) return rules_.check_raw_patch(clause.key, clause.offset, clause.bytes.size());
+    rules_.integer(clause.key, word, layouts::id_of_offset(clause.offset));
   }
 
   // Another book's number fails its guard.
-  void add_unchanged(writes::Clause clause, SequenceNumber seen) {
+  [[gnu::always_inline]] void add_unchanged(writes::Clause clause, SequenceNumber seen) {
     const bool is_foreign = !defers(seen) && !builder_.books_.is_own(seen);
     clause.number = is_foreign ? std::min<std::uint64_t>(seen.value, kMaxSequence) : seen.value;
     add(clause);
@@ -268,78 +244,14 @@ class WriteBuilder::Build {
   [[gnu::always_inline]] void take_fields(const Grammar& grammar) {
     const std::size_t count = to_number(words_[2], "a count of fields", 1, layouts::Layout::kMostFields);
     if (words_.size() < 3 + 2 * count) refuse_words(grammar);
-    const Words fields = words_.subspan(3, 2 * count);
-    const writes::Clause clause{.verb = grammar.verb, .key = words_[1]};
-    take_typed(grammar, clause, 3 + 2 * count, [&] {
-      grammar.verb == Verb::patch ? add_patches(clause, fields) : add_record(clause, fields);
-    });
+    add_typed(grammar.verb, 3, count);
   }
 
-  [[gnu::always_inline]] void take_equals(const Grammar& grammar) {
-    const std::string_view name = words_[2], value = words_[3];
-    writes::Clause clause{.verb = Verb::equals, .key = words_[1]};
-    take_typed(grammar, clause, grammar.words, [&] {
-      const layouts::Field& field = set_field(clause, name, value);
-      // Only zeros follow a text's first.
-      if (field.type == layouts::Type::text && field.size > writes::kMaxEqualsBytes)
-        clause.bytes = clause.bytes.substr(0, value.size() + 1);
-      add_typed(clause);
-    });
-  }
-
-  // For so many words, whose clauses' bytes depend on the layouts.
-  [[gnu::always_inline]] void take_typed(const Grammar& grammar, const writes::Clause& clause,
-                                         std::size_t words, auto add_clauses) {
-    admit(clause);
-    encoder_.add_as(grammar.name, words_.subspan(1, words - 1), [&] { consult(add_clauses); });
-    words_ = words_.subspan(words);
-  }
-
-  void add_record(writes::Clause clause, Words fields) {
-    const layouts::Layout& layout = rules_.active_layout(clause.key);
-    layouts::make_record(layout, fields, builder_.record_);
-    clause.bytes = builder_.record_;
-    if (clause.verb == Verb::set_default && layout.required < layout.fields().size())
-      clause.number = std::min<std::int64_t>(std::ssize(clause.bytes), layout.fields().back().least_end());
-    add_typed(clause);
-  }
-
-  void add_patches(writes::Clause clause, Words fields) {
-    std::bitset<layouts::Layout::kMostFields> is_given;
-    for (; !fields.empty(); fields = fields.subspan(2), clause.number = writes::kFurtherField) {
-      if (clause.number == writes::kFurtherField) {
-        count({.verb = Verb::patch, .key = clause.key}, tally_);
-        ++tally_.further_fields;
-      }
-      const layouts::Field& field = set_field(clause, fields[0], fields[1]);
-      auto was_given = is_given[&field - rules_.active_layout(clause.key).fields().data()];
-      if (was_given) fail("ERR the field {} is given twice", field.name);
-      was_given = true;
-      add_typed(clause);
-    }
-  }
-
-  const layouts::Field& set_field(writes::Clause& clause, std::string_view name, std::string_view value) {
-    const layouts::Field& field = rules_.sized_field(clause.key, name);
-    builder_.record_.clear();
-    layouts::append_field(field, value, builder_.record_);
-    clause.offset = field.offset;
-    clause.bytes = builder_.record_;
-    return field;
-  }
-
-  // All but its bytes have been admitted.
-  void add_typed(const writes::Clause& clause) {
-    count_bytes(clause.verb, 0, clause.bytes.size(), tally_);
-    encoder_.add(clause);
-  }
-
-  // Runs what depends on the layouts, unless they have refused the write already.
-  [[gnu::always_inline]] void consult(auto ask) try {
-    if (!is_refused_) ask();
-  } catch (const Error& error) {
-    builder_.refusal_ = with_code(error.what());
-    is_refused_ = true;
+  // For a key, and so many names and values from word `first` on.
+  [[gnu::always_inline]] void add_typed(Verb verb, std::size_t first, std::size_t fields) {
+    admit({.verb = verb, .key = words_[1]});
+    encoder_ = rules_.add(verb, words_[1], words_.subspan(first, 2 * fields), encoder_, tally_);
+    words_ = words_.subspan(first + 2 * fields);
   }
 
   // A numbered write may be a copy of one that an earlier release applied, which only the sequencer can tell.
@@ -363,10 +275,10 @@ class WriteBuilder::Build {
   Words words_;
   Tally& tally_;
   const Scope& scope_;
-  FieldRules rules_;
+  FieldRules& rules_;
   writes::WriteEncoder encoder_;
   Amendment* amendment_;  // The next.
-  bool lacks_book_ = false, is_refused_ = false;
+  bool lacks_book_ = false;
 };
 
 WriteBuilder::WriteBuilder(BookCheck books)
@@ -380,7 +292,8 @@ const layouts::Layouts& WriteBuilder::no_layouts() {
 }
 
 Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope, const layouts::Layouts& layouts) {
-  return Build(*this, words, tally, scope, layouts).run();
+  rules_.begin_write(layouts);
+  return Build(*this, words, tally, scope).run();
 }
 
 bool is_clause(std::string_view word) {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "layouts/layouts.hpp"
+#include "resp/field_rules.hpp"
 #include "resp/scope.hpp"
 #include "resp/sequence_word.hpp"
 #include "writes/request.hpp"
@@ -13,14 +13,7 @@ namespace tidecast::resp {
 // Turns words into the clauses of one write, and holds them to every rule and limit.
 class WriteBuilder {
  public:
-  // What a write holds so far. A transaction carries it from one command to the next.
-  struct Tally {
-    std::size_t clauses = 0;
-    std::size_t further_fields = 0;  // Among those, the fields of a PATCHFIELDS after its first.
-    std::size_t bytes = 0;
-    std::size_t forgets = 0;
-    std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
-  };
+  using Tally = WriteTally;
 
   // The layouts refuse a write that is otherwise in order. The tally has all of it.
   struct Refused : Error {
@@ -47,7 +40,7 @@ class WriteBuilder {
 
   BookCheck books_;
   std::vector<Amendment> amendments_;  // Room for one in each clause.
-  std::string record_, refusal_;
+  FieldRules rules_;
   std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
 };
 

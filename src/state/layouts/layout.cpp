@@ -1,5 +1,10 @@
 #include "layouts/layout.hpp"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <bit>
+
 #include "base/error.hpp"
 #include "base/numbers.hpp"
 #include "base/types.hpp"
@@ -37,6 +42,10 @@ std::string_view pattern_in(Words words) {
 
 }  // namespace
 
+[[gnu::flatten]] FieldId id_of_name(std::string_view name) {
+  return FieldId{XXH3_64bits(name.data(), name.size()) | 1};
+}
+
 Layout::Layout(Words words) : pattern_(pattern_in(words)) {
   words = words.subspan(1);
   is_one_number_ = words.size() == 1 && to_type(words[0]) == Type::integer;
@@ -46,6 +55,22 @@ Layout::Layout(Words words) : pattern_(pattern_in(words)) {
     while (!words.empty()) add_field(words);
   }
   required = fields_.size();
+  make_index();
+}
+
+void Layout::make_index() {
+  const std::size_t ids = 2 * fields_.size(), homes = std::bit_ceil(4 * ids);
+  shift_ = 64 - std::countr_zero(homes);
+  index_.resize(homes + ids);
+  for (std::size_t place = 0; place < fields_.size(); ++place) {
+    const Field& field = fields_[place];
+    for (const FieldId id : {id_of_name(field.name), id_of_offset(field.offset)}) {
+      if (find(id)) fail("the layout has two fields called {}", field.name);
+      std::size_t at = static_cast<std::uint64_t>(id) >> shift_;
+      while (index_[at].id != FieldId::none) ++at;
+      index_[at] = {id, place};
+    }
+  }
 }
 
 void Layout::add_field(Words& words) {
@@ -55,7 +80,6 @@ void Layout::add_field(Words& words) {
         "{:?} cannot name a field: use up to {} letters, digits and underscores, no digit first, and no type",
         start_of(name), kMostNameBytes);
   }
-  if (find(name)) fail("the layout has two fields called {}", name);
   if (fields_.size() == kMostFields) fail("a layout may have {} fields at most", kMostFields);
   if (!fields_.empty() && fields_.back().takes_rest())
     fail("the field {} needs a size, since it is not the last", fields_.back().name);
@@ -89,23 +113,14 @@ std::vector<std::string> Layout::words(std::size_t count) const {
 }
 
 const Field* Layout::find(std::string_view word) const {
-  if (starts_with_digit(word)) {
-    const std::optional<std::uint32_t> offset = parse_whole<std::uint32_t>(word);
-    const Field* const field = offset ? field_over(*offset) : nullptr;
-    return field && field->offset == offset ? field : nullptr;
-  }
-  const auto found = std::ranges::find(fields_, word, &Field::name);
-  return found == fields_.end() ? nullptr : &*found;
+  if (!starts_with_digit(word)) return find(id_of_name(word));
+  const std::optional<std::uint32_t> offset = parse_whole<std::uint32_t>(word);
+  return offset ? find(id_of_offset(*offset)) : nullptr;
 }
 
 const Field* Layout::field_over(std::uint32_t offset) const {
   const Field& field = *std::prev(std::ranges::upper_bound(fields_, offset, {}, &Field::offset));
   return offset - field.offset < field.size ? &field : nullptr;
-}
-
-bool Layout::takes_any_bytes(std::uint32_t offset, std::size_t size) const {
-  const Field* const field = field_over(offset);
-  return field && field->type == Type::bytes && offset - field->offset + size <= field->size;
 }
 
 bool Layout::is_start_of(const Layout& later) const {

@@ -50,6 +50,11 @@ struct Field {
   bool operator==(const Field&) const = default;
 };
 
+// A name or an offset, hashed. Receipts keep those of names, so that hash is fixed.
+enum class FieldId : std::uint64_t { none };
+FieldId id_of_name(std::string_view name);
+constexpr FieldId id_of_offset(std::uint32_t offset) { return FieldId{(offset + 1ULL) * 0x9e3779b97f4a7c15}; }
+
 class Layout {
  public:
   static constexpr std::size_t kMostFields = 256, kMostNameBytes = 64;
@@ -69,11 +74,21 @@ class Layout {
 
   // By its name, or by its exact offset in decimal digits. Null if there is none.
   const Field* find(std::string_view word) const;
+  [[gnu::always_inline]] const Field* find(FieldId id) const {
+    for (std::size_t at = static_cast<std::uint64_t>(id) >> shift_;; ++at) {
+      if (index_[at].id == id) return &fields_[index_[at].field];
+      if (index_[at].id == FieldId::none) return nullptr;
+    }
+  }
   // The field that has that byte of a record, or null.
   const Field* field_over(std::uint32_t offset) const;
 
   // Whether those bytes of a record lie within one BYTES field, so that any may be written there.
-  bool takes_any_bytes(std::uint32_t offset, std::size_t size) const;
+  [[gnu::always_inline]] bool takes_any_bytes(std::uint32_t offset, std::size_t size) const {
+    const Field* field = find(id_of_offset(offset));
+    if (!field) field = field_over(offset);
+    return field && field->type == Type::bytes && offset - field->offset + size <= field->size;
+  }
 
   // Whether `later` has the same pattern and these fields, and perhaps more after them.
   bool is_start_of(const Layout& later) const;
@@ -86,10 +101,19 @@ class Layout {
   std::uint64_t since = 0;
 
  private:
+  struct Indexed {
+    FieldId id = FieldId::none;
+    std::size_t field = 0;
+  };
+
   void add_field(Words& words);
+  void make_index();
 
   KeyPattern pattern_;
   std::vector<Field> fields_;
+  std::vector<Indexed>
+      index_;  // Each id lies at or after the place that its top bits name. The last is empty.
+  unsigned shift_ = 0;
   bool is_one_number_ = false;
 };
 

@@ -36,9 +36,10 @@ class Layouts {
   std::span<const Layout> all() const { return layouts_; }
 
   // The layout of that key, whether pending or active, or null.
-  const Layout* of_key(std::string_view key) const {
-    if (key.empty()) return first_match(key, starting_with_[0]);
-    return first_match(key, starting_with_[static_cast<unsigned char>(key[0])]);
+  [[gnu::always_inline]] const Layout* of_key(std::string_view key) const {
+    for (const std::uint8_t place : starting_with_[key.empty() ? 0 : static_cast<unsigned char>(key[0])])
+      if (layouts_[place].pattern().matches(key)) return &layouts_[place];
+    return nullptr;
   }
   const Layout* of_pattern(std::string_view pattern) const;
 
@@ -51,11 +52,6 @@ class Layouts {
   using Places = std::vector<std::uint8_t>;
 
   static Layouts of(std::vector<Layout> layouts);
-  const Layout* first_match(std::string_view key, const Places& places) const {
-    for (const std::uint8_t place : places)
-      if (layouts_[place].pattern().matches(key)) return &layouts_[place];
-    return nullptr;
-  }
 
   std::vector<Layout> layouts_;
   std::vector<Places> starting_with_ =

@@ -25,9 +25,7 @@ std::vector<std::string_view> words_of(std::string_view line) {
 Layout declared(std::string_view line) { return Layout(words_of(line)); }
 
 std::string record_of(const Layout& layout, std::string_view line) {
-  std::string record;
-  make_record(layout, words_of(line), record);
-  return record;
+  return std::string(RecordMaker().make(layout, words_of(line)));
 }
 
 constexpr std::string_view kAccount = "account:? limit INT state TEXT 4 tag BYTES 2";

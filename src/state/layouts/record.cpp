@@ -5,9 +5,7 @@
 #include <bitset>
 
 #include "base/error.hpp"
-#include "base/integer.hpp"
 #include "base/numbers.hpp"
-#include "base/types.hpp"
 
 namespace tidecast::layouts {
 namespace {
@@ -32,22 +30,21 @@ std::string why_unfit(const Field& field, std::string_view range) {
 }  // namespace
 
 const Field& field_of(const Layout& layout, std::string_view word) {
-  const Field* const field = layout.find(word);
+  const Field* field = layout.find(id_of_name(word));
+  if (!field) field = layout.find(word);
   if (!field) fail("the layout {:?} has no field {:?}", layout.pattern().text(), start_of(word));
   return *field;
 }
 
-std::int64_t to_integer(const Field& field, std::string_view word) {
-  const std::optional<std::int64_t> number = parse_whole<std::int64_t>(word);
-  if (!number || !is_integer(*number))
-    fail("the field {} takes a whole number within 2^53, not {:?}", field.name, start_of(word));
-  return *number;
-}
-
-void append_field(const Field& field, std::string_view word, std::string& to) {
+std::string_view RecordMaker::set_any(const Field& field, std::string_view word) {
+  char* const to = room_.get() + field.offset;
   if (field.type == Type::integer) {
-    to += to_text(bytes_of(to_integer(field, word)));
-    return;
+    const std::optional<std::int64_t> number = parse_whole<std::int64_t>(word);
+    if (!number || !is_integer(*number))
+      fail("the field {} takes a whole number less than 2^53 from zero, not {:?}", field.name,
+           start_of(word));
+    std::memcpy(to, &*number, sizeof *number);
+    return {to, field.size};
   }
   if (field.type == Type::text && !is_text(word))
     fail("the field {} takes UTF-8 text with no zero byte", field.name);
@@ -57,30 +54,30 @@ void append_field(const Field& field, std::string_view word, std::string& to) {
          field.type == Type::text ? "at most" : "exactly", size, word.size());
   }
   if (field.offset + size > kMaxValueBytes) fail("a record may have {} bytes at most", kMaxValueBytes);
-  to.append(word).append(size - word.size(), '\0');
+  word.copy(to, word.size());
+  std::memset(to + word.size(), 0, size - word.size());
+  return {to, size};
 }
 
-void make_record(const Layout& layout, Words names_and_values, std::string& record) {
+std::string_view RecordMaker::make(const Layout& layout, Words names_and_values) {
   require(names_and_values.size() % 2 == 0, "each name has its value");
   const std::span<const Field> fields = layout.fields();
   std::bitset<Layout::kMostFields> is_given;
-  std::array<std::uint16_t, Layout::kMostFields> value_at;
   std::size_t count = layout.required;
+  const char* end = room_.get();
   for (std::size_t at = 0; at < names_and_values.size(); at += 2) {
-    const std::string_view name = names_and_values[at];
-    const bool is_in_order = at / 2 < fields.size() && fields[at / 2].name == name;
-    const std::size_t index = is_in_order ? at / 2 : &field_of(layout, name) - fields.data();
-    if (is_given[index]) fail("the field {} is given twice", fields[index].name);
+    const Field& field = field_of(layout, names_and_values[at]);
+    const std::size_t index = &field - fields.data();
+    if (is_given[index]) fail("the field {} is given twice", field.name);
     is_given[index] = true;
-    value_at[index] = at + 1;
     count = std::max(count, index + 1);
+    end = std::max(end, set(field, names_and_values[at + 1]).end());
   }
-  record.clear();
-  for (std::size_t index = 0; index < count; ++index) {
+  for (std::size_t index = 0; 2 * count != names_and_values.size(); ++index) {
     if (!is_given[index])
       fail("a record of the layout {:?} needs its field {}", layout.pattern().text(), fields[index].name);
-    append_field(fields[index], names_and_values[value_at[index]], record);
   }
+  return {room_.get(), end};
 }
 
 std::string why_unfit(const Layout& layout, std::string_view value) {

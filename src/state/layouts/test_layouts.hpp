@@ -1,15 +1,24 @@
+// For tests: layouts from the words that LAYOUT takes.
 #pragma once
+
+#include <ranges>
 
 #include "layouts/layouts.hpp"
 
-namespace tidecast::layouts {
+namespace tidecast::layouts::test {
 
-// The entry of a cluster that has always had this one layout.
-inline std::string entry_of(const std::vector<std::string_view>& words) {
-  Layout layout(words);
-  layout.required = layout.fields().size();
-  layout.is_active = true;
-  return Layouts().with(layout).entry();
+inline Layout layout(std::string_view line, bool is_active = true) {
+  std::vector<std::string_view> words;
+  for (const auto word : std::views::split(line, ' ')) words.emplace_back(word.begin(), word.end());
+  Layout made(words);
+  made.is_active = is_active;
+  return made;
 }
 
-}  // namespace tidecast::layouts
+inline Layouts active(std::initializer_list<std::string_view> lines) {
+  Layouts all;
+  for (const std::string_view line : lines) all = all.with(layout(line));
+  return all;
+}
+
+}  // namespace tidecast::layouts::test

@@ -32,17 +32,16 @@ class WriteEncoder {
   // The clause that was added last.
   std::byte* last() const { return last_; }
 
-  // The write's hash will cover `words` in place of the clauses that `add_clauses` adds.
-  void add_as(std::string_view verb, std::span<const std::string_view> words, auto add_clauses) {
-    if (end_ != start_ && EncodedClause(start_).verb() == Verb::once) {
-      seed_ = hash_with(to_bytes(verb), hash_with(unhashed(), seed_));
-      for (const std::string_view word : words) seed_ = hash_with(to_bytes(word), seed_);
-    }
-    add_clauses();
-    hashed_ = end_;
+  // The write's hash will cover these in place of the clauses that are added until resume_hash().
+  void hash_instead(Verb verb, std::string_view key, std::span<const std::string_view> words) {
+    if (end_ == start_ || EncodedClause(start_).verb() != Verb::once) return;
+    if (const Bytes before = unhashed(); !before.empty()) seed_ = hash_with(before, seed_);
+    seed_ = hash_with(to_bytes(key), hash_word(bytes_of(verb), seed_));
+    for (const std::string_view word : words) seed_ = hash_word(to_bytes(word), seed_);
   }
+  void resume_hash() { hashed_ = end_; }
 
-  Bytes finish() {
+  [[gnu::always_inline]] Bytes finish() {
     if (end_ == start_) add({.verb = kNoClauses});
     store_at<std::uint8_t>(last_ + offsetof(ClauseHead, ends_request), 1);
     if (EncodedClause(start_).verb() == Verb::once)
@@ -51,8 +50,15 @@ class WriteEncoder {
   }
 
  private:
-  Bytes unhashed() const { return {hashed_ ? hashed_ : EncodedClause(start_).end(), end_}; }
-  [[gnu::noinline]] static std::uint64_t hash_with(Bytes bytes, std::uint64_t seed) {
+  [[gnu::always_inline]] Bytes unhashed() const {
+    return {hashed_ ? hashed_ : EncodedClause(start_).end(), end_};
+  }
+  // Most names and numbers are short, and their part of XXH3 needs no call.
+  [[gnu::always_inline, gnu::flatten]] static std::uint64_t hash_word(Bytes bytes, std::uint64_t seed) {
+    return bytes.size() <= 16 ? XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed)
+                              : hash_with(bytes, seed);
+  }
+  [[gnu::noinline, gnu::flatten]] static std::uint64_t hash_with(Bytes bytes, std::uint64_t seed) {
     return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
   }
 
