@@ -15,7 +15,8 @@ foreach(layer
     src/server/trace src/server/config src/server/feed src/server/resp src/server/metrics
     clients/cpp/client src/server/partner src/server/node
     src/admin/bulk src/admin/status src/admin/deploy src/admin/cli src/admin/commands
-    testing/fault testing/sim testing/lab testing/bench testing/torture testing/commands testing/fuzz)
+    testing/fault testing/sim testing/lab testing/bench testing/torture testing/commands testing/stand_in
+    testing/fuzz)
   add_subdirectory(${layer})
 endforeach()
 

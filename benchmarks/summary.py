@@ -51,6 +51,8 @@ def setting(report: Result) -> list[str]:
         words.append(f"outages={refusing_ms / node_ms:.3%}")
     if "disks" in report.get("run", {}):
         words.append(f"disks={report['run']['disks']}")
+    if "stand_ins" in report.get("run", {}):
+        words.append(f"stand-ins={report['run']['stand_ins']}")
     if report.get("stalled_share") is not None:
         words.append(f"stalled={report['stalled_share']:.3%}")
     if "stolen_share" in report:
@@ -61,13 +63,12 @@ def setting(report: Result) -> list[str]:
     return words
 
 
-def main() -> None:
-    report = json.load(sys.stdin)
+def describe(report: Result) -> str:
     troubles = [f"{name}={report[name]}" for name in TROUBLES if report.get(name)]
-    print(event(report["event"]) if "event" in report else period(report), *setting(report), *troubles)
-    if "stages" in report:
-        print("   ", stages(report))
+    figures = event(report["event"]) if "event" in report else period(report)
+    line = " ".join([figures, *setting(report), *troubles])
+    return f"{line}\n    {stages(report)}" if "stages" in report else line
 
 
 if __name__ == "__main__":
-    main()
+    print(describe(json.load(sys.stdin)))

@@ -286,6 +286,7 @@ Report make_report(const Options& options, const Seating& seating, const Results
                    {"readers", seating.readers.size()},
                    {"observers", seating.observers.size()}};
   if (!options.dir.empty()) report["run"]["disks"] = results.memory_disks ? "memory" : "real";
+  if (results.stand_ins > 0) report["run"]["stand_ins"] = results.stand_ins;
   if (!results.trials.empty()) report["event"] = describe_events(options, results);
   if (options.timeline) report["timeline"] = describe_timeline(*options.timeline, results);
   if (findings.count() > 0) report["first_wrong_answers"] = findings.first();

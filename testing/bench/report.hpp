@@ -21,6 +21,7 @@ struct Results {
   Window measured;
   Tally tally;
   std::size_t replicas = 0;
+  std::size_t stand_ins = 0;
   bool memory_disks = false;
   Duration staleness{};
   std::uint64_t stride = 0;

@@ -14,6 +14,7 @@ struct Target {
     Server server;
     std::filesystem::path table;
     std::optional<int> core;  // Of its own thread, in a lab that polls.
+    Server stand_in;          // In place of the first two. Only its meters mean anything.
   };
 
   std::vector<Node> nodes;  // A lab's by their numbers; else the servers given, then the tables.
@@ -34,6 +35,9 @@ struct Target {
 
   std::vector<Server> servers() const;
   std::vector<std::size_t> with_tables() const;
+  std::size_t stand_ins() const {
+    return std::ranges::count_if(nodes, [](const Node& node) { return bool(node.stand_in); });
+  }
   std::size_t nodes_on(int core) const { return std::ranges::count(nodes, core, &Node::core); }
   // Those that can be read this way, but for the primary.
   std::vector<std::size_t> replicas(Via via) const;

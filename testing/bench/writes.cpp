@@ -60,9 +60,14 @@ class Loader final : public Writer {
 
 std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load) {
   std::vector<KeyNumber> keys;
-  for (KeyNumber key = 0; key < plan.shape().keys; ++key)
+  // A day covers a large table a million keys at a time. Loaded in order, those would lie together in the
+  // heap.
+  const std::uint64_t count = plan.shape().keys, step = plan.day() && count > 1 << 20 ? kScatter : 1;
+  for (std::uint64_t at = 0; at < count; ++at) {
+    const KeyNumber key = at * step % count;
     if (plan.day() ? TradingDay::stored_under(key) == key : load == Load::all || plan.first_write(key) != 0)
       keys.push_back(key);
+  }
   return keys;
 }
 

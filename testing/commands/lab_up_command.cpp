@@ -25,6 +25,11 @@ void bring_up(const Up& up) {
   if (!up.lab.network.trunks.empty() && up.lab.network.fabric == lab::Fabric::bridge) {
     fail("--trunk needs --fabric switch");
   }
+  for (const NodeId node : up.lab.stand_ins) {
+    if (node == 0) fail("node 0 is the first primary, so it cannot be a stand-in");
+    if (std::ranges::count(up.lab.nodes, node) == 0)
+      fail("--stand-ins names node {}, which this lab lacks", node);
+  }
   const Duration timeout = parse_duration(up.timeout);
 
   lab::launch(up.lab);
@@ -113,6 +118,15 @@ const Command kLabUp("lab up", "Start a cluster, and return once all its nodes s
       .add_flag("--power-cuts", options.power_cuts,
                 "Let `lab power off` drop what those disks have not synced")
       ->needs("--memory-disks");
+  command
+      .add_option_function<std::string>(
+          "--stand-ins",
+          [&options](const std::string& list) {
+            const std::vector<int> numbers = lab::parse_numbers(list, kMaxNodes, "node");
+            options.stand_ins.assign(numbers.begin(), numbers.end());
+          },
+          "Nodes, like 1-4, that follow the log but apply nothing. Only they get --memory-disks")
+      ->excludes("--power-cuts");
   command.add_option("--tables", options.tables, "Where the tables go. Default: a tmpfs with huge pages");
   command.add_flag("--join", options.join, "New voters start empty, to join a cluster that exists");
   command.add_flag("--machine-faults", options.clocks, "Preload what `lab clock` and `lab disk` need");

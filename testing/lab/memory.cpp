@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "lab/stand_ins.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::lab {
@@ -27,12 +28,15 @@ std::uint64_t meminfo(std::string_view label) {
 }  // namespace
 
 std::uint64_t choose_memory(const Options& options) {
-  const auto voters = std::ranges::lower_bound(options.nodes, kVoters) - options.nodes.begin();
   const auto need = [&](std::uint64_t capacity) {
-    return static_cast<double>(options.nodes.size()) *
-               (table::Table::footprint(capacity) + table::Table::private_bytes(capacity) +
-                std::min(capacity / 4, kMostKeptFrames) + kNodeOverhead) +
-           static_cast<double>(voters) * options.memory_disks.value_or(0);
+    double bytes = 0;
+    for (const NodeId node : options.nodes) {
+      const std::uint64_t own = options.is_stand_in(node) ? stand_in_memory(capacity) : capacity;
+      bytes += static_cast<double>(table::Table::footprint(own) + table::Table::private_bytes(own) +
+                                   std::min(own / 4, kMostKeptFrames) + kNodeOverhead);
+      if (options.has_memory_disk(node)) bytes += static_cast<double>(*options.memory_disks);
+    }
+    return bytes;
   };
   std::uint64_t capacity = options.memory.value_or(kMostByDefault);
   // Labs that are joined by trunks must agree, whatever their machines.

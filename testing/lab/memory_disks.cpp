@@ -85,7 +85,7 @@ fs::path mount_memory_disks(const Options& options) {
   const Fd tmpfs = make_huge_tmpfs();
   const fs::path disks = options.dir / "disks";
   for (const NodeId node : options.nodes) {
-    if (node >= kVoters) break;
+    if (!options.has_memory_disk(node)) continue;
     const fs::path folder = folder_of(options, node);
     create_directories(folder);
     mount_disk(attach(make_image(tmpfs, *options.memory_disks, options.power_cuts)), folder,

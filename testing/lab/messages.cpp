@@ -40,7 +40,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Partition, nodes, one_way)
 namespace tidecast::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, node, up, paused, pid, ended, host, port, metrics_port, core,
-                                   data, table, log, config, role, epoch, serving)
+                                   data, table, log, config, stand_in, role, epoch, serving)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopTimes, busy_us, busy_turns, idle_us, stalled_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchCounts, frames_in, frames_out, dropped, overflowed,
                                    burst_frames_left, burst_ended_ns, workers)

@@ -15,16 +15,19 @@ namespace {
 
 NodeState describe(std::size_t index, const Options& options, const Placement& placement,
                    const ReservedPort& clients, const ReservedPort& metrics) {
-  const std::string name = fmt::format("node-{}", options.nodes[index]);
-  return {.node = options.nodes[index],
+  const NodeId node = options.nodes[index];
+  const std::string name = fmt::format("node-{}", node);
+  const bool keeps_real_disk = options.memory_disks && node < kVoters && !options.has_memory_disk(node);
+  return {.node = node,
           .host = options.client_host,
           .port = clients.number(),
           .metrics_port = metrics.number(),
           .core = placement.nodes[index].core,
-          .data = options.data / name / "data",
+          .data = (keeps_real_disk ? options.dir : options.data) / name / "data",
           .table = options.tables / name / "table",
           .log = options.dir / name / "log",
-          .config = options.dir / name / "config.toml"};
+          .config = options.dir / name / "config.toml",
+          .stand_in = options.is_stand_in(node)};
 }
 
 void empty_folder(const std::filesystem::path& folder) {
@@ -72,7 +75,8 @@ void NodeProcess::start() {
   const Fd log(open(state_.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!log) fail_errno("cannot open {}", state_.log.string());
   std::vector<std::string> arguments = clock_wrapper(state_);
-  arguments.insert(arguments.end(), {server_program(), "serve", "--config", state_.config});
+  arguments.insert(arguments.end(), {server_program() + (state_.stand_in ? "-stand-in" : ""), "serve",
+                                     "--config", state_.config});
   state_.pid = spawn({.arguments = std::move(arguments),
                       .output = log.get(),
                       .network = network_,

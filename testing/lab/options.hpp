@@ -1,6 +1,7 @@
 // What a lab is made of.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -75,7 +76,14 @@ struct Options {
   std::string catchup_host;                 // With trunks: this machine's address.
   std::uint16_t first_catchup_port = 7500;
   FarOptions far;
-  std::filesystem::path seed;  // A backup, of which a new cluster is to be the warm copy.
+  std::filesystem::path seed;     // A backup, of which a new cluster is to be the warm copy.
+  std::vector<NodeId> stand_ins;  // These nodes apply nothing. See testing/stand_in.
+
+  bool is_stand_in(NodeId node) const { return std::ranges::count(stand_ins, node) > 0; }
+  // Among stand-ins, a real voter is there to be measured, and so keeps the machine's disk.
+  bool has_memory_disk(NodeId node) const {
+    return memory_disks && node < kVoters && (stand_ins.empty() || is_stand_in(node));
+  }
 };
 
 }  // namespace tidecast::lab

@@ -22,6 +22,7 @@ struct NodeState {
   std::uint16_t metrics_port = 0;  // On 127.0.0.1.
   std::optional<int> core;         // Of its own thread. Empty in a sleeping lab.
   std::filesystem::path data, table, log, config;
+  bool stand_in = false;
 
   // The node's own word, filled in by Lab::status() if it answers.
   std::optional<std::string> role;

@@ -80,7 +80,7 @@ class Supervisor {
 Supervisor::Supervisor(Options options, int lock, Fd owner, std::span<const Fd> sock_diags)
     : options_(std::move(options)),
       owner_(std::move(owner)),
-      placement_(options_.nodes, options_.cores, !options_.memory_disks),
+      placement_(options_.nodes, options_.cores, !options_.has_memory_disk(0)),
       control_(options_.dir) {
   place_thread("tidecast-lab", placement_.cores);
   networks_.emplace_back(options_.nodes, options_.network);
