@@ -161,6 +161,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [instruction-budget.md](instruction-budget.md) | How does a test notice that a stage has become slower, on any machine? |
 | [lab-limits.md](lab-limits.md) | How does the lab keep its disk and switch from hiding a gain? |
 | [refusals-under-load.md](refusals-under-load.md) | What refuses reads at a high rate, and how soon can the pace end it? |
+| [fair-measure.md](fair-measure.md) | How can one machine show what each role carries on a machine of its own? |
 | [whole-load.md](whole-load.md) | How do 64 replicas, 1.5 million writes and 20 million reads fit on 32 cores? |
 | [lag-without-a-clock.md](lag-without-a-clock.md) | How can users measure a replica's lag on their own switch, with no shared clock? |
 | [long-pauses.md](long-pauses.md) | What causes the long lags of a minute under load, and what limits 30 million keys? |

@@ -1,0 +1,68 @@
+# A fair measure
+
+## The problem
+
+Users give each node a machine. Our labs measured how up to 65 nodes share 32 cores, 128 GB and one disk. We knew that this hid the product's own limits from three results:
+
+- With applying made free, 64 replicas still carried only 0.54 to 0.61 million `trading` writes a second, against 0.19 to 0.20 with it. So no design of the table could show 1.5 million there.
+- Five real voters of 30 million keys need over 140 GB of disk, so the group `large` had to turn checkpoints off.
+- Eight replicas carried 1.0 to 1.2 million, while a primary whose standbys applied nothing carried twice that.
+
+## The prototypes
+
+These were patches to 0.8.0 that put switches into the node. **They checked no answer and ran for at most 3 s**, with all logs in memory, and the large runs finished no checkpoint.
+Rates are millions of writes a second on a 32-core EPYC of family 25, and a cell lists three runs. The host disturbed the first.
+
+| One primary's sequencer threads | 1 million keys | 30 million keys |
+|---|---|---|
+| 1 | 1.19, 1.54, 1.75 | 1.49, 1.53, 1.50 |
+| 3 | 1.65, 2.10, 1.95 | |
+| 4 | 1.30, 2.06, 2.07 | |
+| 4, with no sender | 1.51, 1.82, 2.20 | |
+| 6 | 1.83, 2.16, 2.22 | |
+| 6, second series | 2.03, 2.27, 2.39 | 2.19, 2.39, 2.39 |
+| 8, with the switch full | 2.27, 1.92, 2.26 | |
+| 6, on a Xeon | 2.47, 2.46, 1.18 | 2.61, 2.63, 2.36 |
+
+In the second series on 30 million keys, three serial stages filled together: the first sequencer thread at 389 to 436 ns a write, the node thread at 369 to 446, and the sender's kernel time at 354 to 394.
+Six client threads took 1,472 to 1,592 in all, and a standby that applied nothing 358 to 389.
+
+| Followers | Applying as 0.8.0 does | Applying nothing |
+|---|---|---|
+| 8, `trading`, from a primary that decides nothing | 0.89, 1.08, 1.16 | 2.17, 2.24, 2.58 |
+| 64, the same, two runs | 0.20, 0.19 | 0.54, 0.61 |
+| 64, `fields`, from a real primary | 0.78, 0.96, 0.94 | 2.60, 2.34, 2.00 |
+
+They also showed that a short run reaches only a thirtieth of a heap of 30 million keys, if those are loaded in order. So the benchmark now scatters a `trading` table of over 2^20 keys. That changes the groups `large` and `restarts` too.
+
+## What a stand-in is
+
+It must cost the primary what a follower does, in votes, confirmations, repair requests and flow reports. It must not know a record's contents, since those will change. And the product may hold nothing for it.
+
+| Option | Verdict |
+|---|---|
+| Switches in the node, as in the prototypes | Rejected. A server would ship with a way to confirm writes that it does not hold. |
+| A small program that speaks the protocol | Not built. It would be a second copy of elections, membership, repair and flow control, and would measure that copy. |
+| The real `Peer` on a `Host` of its own | Not built. Applying is below the `Host`, inside the peer's log, so this removes nothing. It would also lose `INFO`, by which the benchmark tells whether a stand-in is the limit. |
+| Hold the table for ever, as after a stalled applier | Not built. Such a standby never agrees with the primary's hash, so no write settles, and it sends no flow reports. |
+| **The real node, linked with five functions wrapped** | Chosen. `testing/stand_in/seams.cpp` is all of it. |
+
+The five make a record's plan empty, accept a small table, refuse to stand, offer no snapshot, and put the node's own hash into each frame's marks. The price is five mangled names. The link fails if one of them goes, so a seam cannot silently lapse that way.
+If a call moves into its function's own file, the wrap is lost without a link error, and `test_fair_measure.py` is there to see that.
+
+A stand-in's agreement proves nothing, so every group has one real replica. It compares its hash with the primary's all along, serves the checked reads, and at the end must equal the benchmark's own replay, key by key.
+
+**That replica follows live.** Replaying the log afterwards would give its four cores to the primary, but a minute's log is over 30 GB, on top of two checkpoints, and a replica that is so far behind is given a snapshot, which checks no log.
+The cost is that a slow replica slows the primary, so the report's `limit` must be read.
+
+**A real primary feeds `one-replica`.** The plan was a sender that replays a recorded stream with marks and stamps. It was not built: a follower on two cores is slower than today's primary, and the benchmark can check a read's number only for writes that it saw acknowledged.
+If the follower overtakes the primary, this group gives only a lower bound. The least of the three rates is still right then, but the follower's own needs that sender.
+
+**The crowd of `receivers` still shares cores**, about three stand-ins and their switch thread to each. So its figure is a bound that the lab sets, and real machines should do better.
+
+A wrong guess: a killed primary was expected to lead its stand-ins again after a restart. It was not elected within a minute. The likely cause, which was not traced, is that a new incarnation needs another primary to seat it.
+
+## The search
+
+Each run must load its keys again, since the checks start from known values, so a run on 30 million keys takes minutes. A flood of ten seconds gives the ceiling. The first offer is 90% of it, each miss takes 30% off until a rate holds, and then the gap is halved.
+Refusals also come from the host's stalls, so a lower rate can miss where a higher one would have held. The search does not try again, and so errs low.
