@@ -88,7 +88,8 @@ int main(int count, char** words) {
   tidecast::Client client({.servers = {given.at(1)}, .name = "probe", .timeout = 1min});
   std::uint64_t digest = 0;
   const auto add = [&](std::string_view key, std::string_view value) {
-    digest += add_to_crc(add_to_crc(0, key), value);
+    // An export has the layouts in its heading, and not as a row.
+    if (key != "tidecast:layouts") digest += add_to_crc(add_to_crc(0, key), value);
   };
   std::vector<Probe> probes;
   if (given[0] == "changes") {
