@@ -79,11 +79,26 @@ void ask(const Run& run, Connection& connection, const Question& question) {
   if (question.after != 0) command = {command[0] + "AFTER", run.word(question.after)};
   for (const Part& part : question.parts) {
     command.push_back(key_name(run.name, part.key));
-    if (question.form != keys) command.push_back(std::to_string(part.offset));
+    if (question.form == integers && part.key % 2 == 0) {
+      command.emplace_back(layout_of(part.key)->field_at(part.offset).name);
+    } else if (question.form != keys) {
+      command.push_back(std::to_string(part.offset));
+    }
     if (question.form == ranges)
       command.push_back(std::to_string(std::min<std::size_t>(part.length, kMaxValueBytes)));
   }
   connection.queue(command);
+}
+
+// READINT gives the integers at the very ends of the range as digits.
+std::optional<std::string> bytes_in(const Reply& item, Question::Form form) {
+  constexpr std::int64_t kLeastAsDigits = kLargestInteger + 1 - 48;
+  if (item.type == ':') return value_from(item.number, sizeof item.number);
+  if (form != Question::Form::integers || !item.text) return item.text;
+  const std::int64_t number = std::strtoll(item.text->c_str(), nullptr, 10);
+  const bool is_digits =
+      (number >= kLeastAsDigits || number <= -kLeastAsDigits) && std::to_string(number) == *item.text;
+  return is_digits ? value_from(number, sizeof number) : item.text;
 }
 
 // Empty for a refusal.
@@ -99,11 +114,8 @@ std::optional<Operation> hear(Connection& connection, const Question& question, 
   Operation read{facts};
   read.after = question.after;
   read.sequence = reply.items[0].number;
-  for (std::size_t i = 0; i < question.parts.size(); ++i) {
-    const Reply& item = reply.items[i + 1];
-    read.sightings.push_back(Sighting::of(
-        question.parts[i], item.type == ':' ? value_from(item.number, sizeof item.number) : item.text));
-  }
+  for (std::size_t i = 0; i < question.parts.size(); ++i)
+    read.sightings.push_back(Sighting::of(question.parts[i], bytes_in(reply.items[i + 1], question.form)));
   return read;
 }
 
