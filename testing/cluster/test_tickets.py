@@ -139,6 +139,16 @@ def test_a_proxy_that_keeps_one_connection_to_the_node_doubles_nothing(lab):
     assert [getattr(reply, "code", reply) for reply in replies] == [1, 2, "UNKNOWN", 3]
 
 
+def test_a_layout_refuses_only_a_first_copy(lab):
+    """The node looks at a write that a layout refuses twice, and spends its ticket once."""
+    client = lab.client()
+    write = (*client.ticket(), *RAISE)
+    client.call(*write)
+    client.call("REMOVE", "limit")
+    client.declare("limit INT")
+    assert [reply.code for reply in client.pipeline([write, RAISE])] == ["UNKNOWN", "ERR"]
+
+
 def test_a_replica_s_ticket_leads_to_the_primary(lab):
     with pytest.raises(ReplyError, match=f"NOTPRIMARY {lab.address(lab.primary())}"):
         lab.client(5).call(*lab.client(5).ticket(), *RAISE)

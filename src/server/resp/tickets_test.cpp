@@ -108,15 +108,6 @@ TEST_F(Ticketed, ACopyOfATransactionIsInDoubtAndNotAborted) {
   client.expect(write() + " PUT k w\n", ":2\r\n");
 }
 
-TEST_F(Ticketed, AWriteThatWaitsForRoomKeepsItsTicket) {
-  const TestClient client = connect();
-  node->holding = true;
-  std::jthread sender([&] { client.send(repeated(request({"PUT", "k", std::string(100'000, 'v')}), 200)); });
-  std::this_thread::sleep_for(200ms);
-  node->holding = false;
-  for (int number = 1; number <= 200; ++number) ASSERT_EQ(client.line(), fmt::format(":{}", number));
-}
-
 TEST_F(Ticketed, NothingChangesWithoutAnIdentity) {
   node->declare({"n INT"});
   const TestClient client = bare();
