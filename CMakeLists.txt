@@ -6,19 +6,19 @@ include(cmake/Layers.cmake)
 
 # A layer may use only layers listed before it, so nothing in the product can use testing/.
 foreach(layer
-    src/base
+    ${TIDECAST_LIBRARY_LAYERS}
     src/io/frame src/io/link
-    src/state/layouts src/state/table src/state/groups
     src/protocol/log src/state/writes src/io/wal src/state/snapshot src/io/disk src/io/transfer
     src/protocol/repair src/protocol/freshness src/protocol/flow src/protocol/election
     src/protocol/health src/protocol/site src/protocol/replication
     src/server/trace src/server/config src/server/feed src/server/resp src/server/metrics
-    clients/cpp/client src/server/partner src/server/node
+    src/server/partner src/server/node
     src/admin/bulk src/admin/status src/admin/deploy src/admin/cli src/admin/commands
     testing/fault testing/sim testing/lab testing/bench testing/torture testing/commands testing/stand_in
     testing/fuzz)
   add_subdirectory(${layer})
 endforeach()
 
+add_subdirectory(clients/cpp)
 add_subdirectory(clients/python)
 add_subdirectory(packaging)

@@ -1,3 +1,6 @@
+# The first layers are the client and all that it uses. The server and the libraries share their objects.
+set(TIDECAST_LIBRARY_LAYERS src/base src/state/layouts src/state/table src/state/groups clients/cpp/client)
+
 # tidecast_layer(NAME [USES layer...] [LIBS library...])
 #
 # Builds the current folder as the library tidecast_NAME, its *_test.cpp files as NAME_test, and its
@@ -14,10 +17,11 @@ function(tidecast_layer name)
   file(MAKE_DIRECTORY ${headers})
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${headers}/${name} SYMBOLIC)
 
+  cmake_path(GET CMAKE_CURRENT_FUNCTION_LIST_DIR PARENT_PATH root)
   add_library(tidecast_${name} STATIC ${sources})
   set_target_properties(tidecast_${name} PROPERTIES LINKER_LANGUAGE CXX)
   set_property(GLOBAL APPEND PROPERTY TIDECAST_LAYERS tidecast_${name})
-  target_include_directories(tidecast_${name} PUBLIC ${headers} ${PROJECT_SOURCE_DIR}/include)
+  target_include_directories(tidecast_${name} PUBLIC ${headers} ${root}/include)
   target_link_libraries(tidecast_${name} PUBLIC ${ARG_LIBS})
   foreach(used ${ARG_USES})
     if(NOT TARGET tidecast_${used})

@@ -133,6 +133,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [sums-on-the-wire.md](sums-on-the-wire.md) | How does a library know that no bit flipped between it and its node? |
 | [client-threads.md](client-threads.md) | What does a write cost a client thread and each library, and what made it cheaper? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
+| [one-client-core.md](one-client-core.md) | How does Python bind the C++ client, and still lose no outcome to a signal? |
 | [forks-and-threads.md](forks-and-threads.md) | Why is a forked child refused, and why does an outcome stay with its thread? |
 | [finding-nodes.md](finding-nodes.md) | Who decides which nodes exist, which to trust, and when a feed leaves one? |
 | [gateway-client.md](gateway-client.md) | How do many threads share one name and one pipeline, and how long does a read wait for a node? |

@@ -46,8 +46,8 @@ class Records {
  private:
   void add_field(const FieldValue& field) {
     // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it is a whole string of the layout's.
-    fields_.push_back(
-        {field.name.data(), static_cast<std::uint64_t>(field.type), field.number, to_c(field.data)});
+    const char* const name = field.name.data();
+    fields_.push_back({name, static_cast<std::uint64_t>(field.type), field.number, to_c(field.data)});
   }
 
   std::vector<tidecast_record> records_;

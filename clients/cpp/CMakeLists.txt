@@ -15,41 +15,27 @@ find_package(fmt REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS ${root}/clients/cpp/client/*.cpp)
-list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
-add_library(tidecast_library STATIC ${sources}
-  ${root}/src/base/address.cpp
-  ${root}/src/base/key_pattern.cpp
-  ${root}/src/state/groups/finder.cpp
-  ${root}/src/state/groups/members.cpp
-  ${root}/src/state/groups/node.cpp
-  ${root}/src/state/groups/page_end.cpp
-  ${root}/src/state/groups/pattern.cpp
-  ${root}/src/state/groups/reader_find.cpp
-  ${root}/src/state/groups/region.cpp
-  ${root}/src/state/layouts/field_reader.cpp
-  ${root}/src/state/layouts/fields.cpp
-  ${root}/src/state/layouts/layout.cpp
-  ${root}/src/state/layouts/layouts.cpp
-  ${root}/src/state/table/entry_check.cpp
-  ${root}/src/state/table/handout.cpp
-  ${root}/src/state/table/import_marker.cpp
-  ${root}/src/state/table/line_sums.cpp
-  ${root}/src/state/table/lister.cpp
-  ${root}/src/state/table/mapped_table.cpp
-  ${root}/src/state/table/reader.cpp
-  ${root}/src/state/table/reader_fields.cpp
-  ${root}/src/state/table/verify.cpp
-  ${root}/src/state/table/viewer.cpp)
+if(NOT TARGET tidecast_client)
+  set(CMAKE_CXX_STANDARD 20)
+  include(${root}/cmake/Layers.cmake)
+  foreach(folder IN LISTS TIDECAST_LIBRARY_LAYERS)
+    add_subdirectory(${root}/${folder} ${folder})
+  endforeach()
+endif()
+
+add_library(tidecast_library STATIC)
+foreach(folder IN LISTS TIDECAST_LIBRARY_LAYERS)
+  cmake_path(GET folder FILENAME layer)
+  target_sources(tidecast_library PRIVATE $<TARGET_OBJECTS:tidecast_${layer}>)
+  # They go into shared libraries too. fmt is compiled in, so that programs need only OpenSSL.
+  target_compile_options(tidecast_${layer} PRIVATE -fPIC -fno-semantic-interposition)
+  target_compile_definitions(tidecast_${layer} PRIVATE FMT_HEADER_ONLY=1)
+endforeach()
 add_library(tidecast::tidecast ALIAS tidecast_library)
-set_target_properties(tidecast_library PROPERTIES
-  OUTPUT_NAME tidecast EXPORT_NAME tidecast POSITION_INDEPENDENT_CODE ON)
+set_target_properties(tidecast_library PROPERTIES OUTPUT_NAME tidecast EXPORT_NAME tidecast LINKER_LANGUAGE CXX)
 target_compile_features(tidecast_library PUBLIC cxx_std_20)
-target_include_directories(tidecast_library PUBLIC $<BUILD_INTERFACE:${root}/include>
-  PRIVATE ${root}/src ${root}/src/state ${CMAKE_CURRENT_SOURCE_DIR})
-# fmt is compiled in, so that programs need only OpenSSL.
-target_link_libraries(tidecast_library
-  PRIVATE OpenSSL::SSL Threads::Threads $<BUILD_INTERFACE:fmt::fmt-header-only>)
+target_include_directories(tidecast_library PUBLIC $<BUILD_INTERFACE:${root}/include>)
+target_link_libraries(tidecast_library PRIVATE OpenSSL::SSL Threads::Threads)
 
 # The same for C, and for the Java binding. It exports only the calls of tidecast.h.
 add_library(tidecast_c SHARED ${root}/clients/c/feed.cpp ${root}/clients/c/tidecast.cpp)

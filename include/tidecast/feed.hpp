@@ -101,8 +101,6 @@ class Mirror : public ReadForms<Mirror> {
 
   // Replaces the file with the present state, atomically and durably. Reads and the feed go on meanwhile.
   void save();
-  // For bindings, which can lose a call's result: leaves out its feed's last write if that follows `taken`.
-  void save_taken(std::uint64_t taken);
 
   // What keeps its own threads from following or saving. Empty if nothing does.
   std::string trouble() const;

@@ -116,11 +116,9 @@ Listing Mirror::list(std::string_view prefix, ListCursor cursor) {
   return state_->shared->show(state_->shared->copy.list(state_->callers.mine().values, prefix, cursor));
 }
 
-void Mirror::save() { save_taken(kMaxSequence); }
-
-void Mirror::save_taken(std::uint64_t taken) {
+void Mirror::save() {
   state_->shared->owner.claim();
-  state_->shared->copy.save({}, {taken});
+  state_->shared->copy.save();
 }
 
 std::string Mirror::trouble() const {

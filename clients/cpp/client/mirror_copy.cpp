@@ -110,11 +110,11 @@ void MirrorCopy::Save::note(std::uint64_t hash, const Change& change) {
   if (hash < scanned && !failure) append_step(steps, change);
 }
 
-void MirrorCopy::save(const std::stop_token& stop, Sequence taken) {
+void MirrorCopy::save(const std::stop_token& stop) {
   if (file_.empty()) throw std::logic_error("this mirror was opened without a file");
   const std::lock_guard one_at_a_time(saving_);
   try {
-    save_mirror(file_, prefixes_, [&](const Sink& sink) { return contribute(sink, stop, taken); }, stop);
+    save_mirror(file_, prefixes_, [&](const Sink& sink) { return contribute(sink, stop); }, stop);
   } catch (...) {
     const std::lock_guard lock(mutex_);
     save_.reset();
@@ -122,7 +122,7 @@ void MirrorCopy::save(const std::stop_token& stop, Sequence taken) {
   }
 }
 
-Standing MirrorCopy::contribute(const Sink& sink, const std::stop_token& stop, Sequence taken) {
+Standing MirrorCopy::contribute(const Sink& sink, const std::stop_token& stop) {
   for (Buffer steps;; steps.clear()) {
     std::unique_lock lock(mutex_);
     if (!save_) save_ = Save{};
@@ -133,14 +133,9 @@ Standing MirrorCopy::contribute(const Sink& sink, const std::stop_token& stop, S
       append_step(save_->steps, {.key = entry.key(), .bytes = entry.value()});
     });
     steps.swap(save_->steps);
-    Standing standing = standing_;
+    const Standing standing = standing_;
     const bool is_done = save_->scanned == 0;
     if (is_done) save_.reset();
-    if (is_done && !last_.empty() && standing.unchanged_since > taken) {
-      standing = before_last_;
-      for (const auto& [key, before, after] : last_)
-        append_step(steps, {before ? Change::Kind::put : Change::Kind::remove, 0, key, before.value_or("")});
-    }
     lock.unlock();
     sink(steps);
     if (is_done) return standing;

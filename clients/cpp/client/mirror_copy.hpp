@@ -21,12 +21,7 @@ class MirrorCopy {
     // Returns the old values, to be freed after the turn.
     std::unique_ptr<ValueMap> replace(MirrorImage image);
     // From here until finish_write(), the copy is torn. If that never comes, it is neither read nor saved.
-    void begin_write() {
-      copy_.is_torn_ = true;
-      copy_.before_last_ = copy_.standing_;
-    }
-    // What the last write did, so that a save can leave it out. The views must hold until the next call.
-    void set_last(std::span<const Update> updates) { copy_.last_ = updates; }
+    void begin_write() { copy_.is_torn_ = true; }
     // False for a patch that does not fit.
     bool apply(std::uint64_t hash, const Change& change) {
       if (copy_.save_) [[unlikely]]
@@ -67,8 +62,7 @@ class MirrorCopy {
   Reading read(ResultBlock& block, SequenceNumber after, std::span<const Range> ranges) const;
   Listing list(ResultBlock& block, std::string_view prefix, ListCursor cursor) const;
   // It takes short turns with the others. Throws an Error if it is stopped.
-  // It leaves out the last write if that follows `taken`.
-  void save(const std::stop_token& stop = {}, Sequence taken = {kMaxSequence});
+  void save(const std::stop_token& stop = {});
 
  private:
   // A save scans the values while they change, so it also takes the changes to keys that it has passed.
@@ -82,7 +76,7 @@ class MirrorCopy {
 
   Reading judge(std::unique_lock<std::mutex>& lock, SequenceNumber after) const;
   bool is_importing() const;
-  Standing contribute(const Sink& sink, const std::stop_token& stop, Sequence taken);
+  Standing contribute(const Sink& sink, const std::stop_token& stop);
 
   const Prefixes prefixes_;
   const std::filesystem::path file_;
@@ -91,8 +85,7 @@ class MirrorCopy {
 
   mutable std::mutex mutex_;  // Of the rest. Never held during I/O.
   std::unique_ptr<ValueMap> values_;
-  Standing standing_, before_last_;
-  std::span<const Update> last_;
+  Standing standing_;
   std::string discards_;  // As in a table.
   Sequence sure_through_;
   Instant fresh_as_of_ = Instant::min();

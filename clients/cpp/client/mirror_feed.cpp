@@ -247,11 +247,9 @@ MirrorFeed::Touched& MirrorFeed::touch(std::uint64_t hash, std::string_view key,
 
 std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
   do {
-    if (stream_->is_drained()) MirrorCopy::Edit(copy_).set_last({});  // Its keys lie in the last reply.
     const Event<Change>* const write = peek(deadline);
     if (!write) continue;
     MirrorCopy::Edit edit(copy_);
-    edit.set_last({});
     touched_.clear();
     befores_.clear();
     has_removed_ = false;
@@ -272,7 +270,6 @@ std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
       if (const ValueMap::Entry* const after = copy_.values().find(hash, key)) update.after = after->value();
     }
     if (marker) std::rotate(updates_.begin(), updates_.begin() + *marker, updates_.begin() + *marker + 1);
-    edit.set_last(updates_);
     const auto shown = std::span(updates_).subspan(marker ? 1 : 0);
     if (!shown.empty()) return Event<Update>{write->sequence, write->unix_us, shown};
   } while (!stream_->is_drained() || deadline.left() > 0s);

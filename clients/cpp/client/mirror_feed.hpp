@@ -12,7 +12,6 @@ class MirrorFeed {
   MirrorFeed(Origin origin, MirrorCopy& copy, Round::Proof least_proof = FeedOptions().least_proof);
   MirrorFeed(const MirrorFeed&) = delete;
   MirrorFeed& operator=(const MirrorFeed&) = delete;
-  ~MirrorFeed() { MirrorCopy::Edit(copy_).set_last({}); }
 
   // False if there is no file. Otherwise the copy stands at `cursor` if that is given.
   bool start_from_file(const std::optional<Cursor>& cursor = {});

@@ -140,9 +140,9 @@ class SharedClient : public Reads<Client> {
   }
 
  private:
-  class Turn : public Turns::Turn {
+  class Turn : public Turns::Hold {
    public:
-    explicit Turn(SharedClient& client) : Turns::Turn(client.turns_), client_(client) {}
+    explicit Turn(SharedClient& client) : Turns::Hold(client.turns_), client_(client) {}
     ~Turn() {
       if (std::exchange(client_.must_disconnect_, false)) client_.writer_.disconnect();
     }

@@ -37,7 +37,7 @@ class SharedFeed {
   // None once it is closed, too.
   std::optional<Ref> next(std::chrono::microseconds timeout) {
     return in_slices(timeout, [&](std::chrono::microseconds most) -> std::optional<Ref> {
-      const Turns::Turn turn(turns_);
+      const Turns::Hold turn(turns_);
       const std::shared_ptr<Feed> feed = feed_;
       if (!feed) return Ref::to(Py_None);
       if (!untaken_) {
@@ -65,7 +65,7 @@ class SharedFeed {
   Ref mirror() { return wrap(open()->mirror().session()); }
 
   Ref contents(std::uint64_t page) {
-    const Turns::Turn turn(turns_);
+    const Turns::Hold turn(turns_);
     const std::shared_ptr<Feed> feed = open();
     const Contents items = feed->contents(page);
     const auto pair = [&](std::size_t at) {

@@ -57,7 +57,7 @@ class Unlocked {
 };
 
 // For a call that may wait, and that touches no Python object. Signal handlers run while it waits for a node.
-auto wait_for(auto call, Instant began = Clock::now()) {
+auto wait_for(const auto& call, Instant began = Clock::now()) {
   Unlocked unlocked;
   const Interruptible interruptible([&] { unlocked.run_signal_handlers(); }, began);
   return call();

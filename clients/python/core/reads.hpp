@@ -99,7 +99,7 @@ class Reads {
 
   std::shared_ptr<Source> open_another() try {
     const auto open = open_;  // Another thread may close this meanwhile.
-    return share(wait_for(std::cref(open)));
+    return share(wait_for(open));
   } catch (const std::runtime_error&) {
     // A table that opened before: its node is gone, or is making a new one.
     raise(classes.refused, "unreachable");

@@ -11,9 +11,9 @@ namespace tidecast::python {
 // Lets Python's threads use an object one at a time. Every call needs the interpreter's lock.
 class Turns {
  public:
-  class Turn {
+  class Hold {
    public:
-    explicit Turn(Turns& turns) : turns_(turns) {
+    explicit Hold(Turns& turns) : turns_(turns) {
       turns.owner_.claim();  // First, since a child may have been forked during a turn.
       if (turns.is_mine())
         raise(PyExc_RuntimeError,
@@ -26,8 +26,8 @@ class Turns {
       }
       turns.holder_ = std::this_thread::get_id();
     }
-    Turn(const Turn&) = delete;
-    ~Turn() {
+    Hold(const Hold&) = delete;
+    ~Hold() {
       turns_.holder_ = {};
       turns_.mutex_.unlock();
     }
