@@ -120,7 +120,9 @@ void time_with_cluster(const Plan& plan, std::size_t count, const std::string& s
 class PretendPrimary : public resp::BareNode {
  public:
   using BareNode::BareNode;
-  resp::Fields info() override { return {{"role", "primary"}, {"epoch", 1UL}, {"serving", 1UL}}; }
+  resp::Fields info() override {
+    return {{"role", "primary"}, {"epoch", 1UL}, {"serving", 1UL}, {"cluster_id", "aa"}};
+  }
 };
 
 void time_with_bare_node(const Plan& plan, std::size_t count) {
