@@ -77,4 +77,5 @@ with the version in each. `build/table_benchmark` times both forms.
 A handle that resolves a name once was not built. It could save only the matching of the key and the name, would still need the
 version and a check that the key fits the layout, and would be one more thing for each binding to wrap.
 
-A raw read on a connection pays two more branches. A plain one pays for the version and for a check of its text.
+On a node, a `READ` of 400 bytes of text took 3,614 instructions in 0.8.0. It takes 3,600 on a raw connection, and 5,125 on a
+plain one, which also looks for the layouts and checks the text. That table had no layouts.
