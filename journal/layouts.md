@@ -56,8 +56,10 @@ These are instructions for one `trading` write in a batch of 24, from `benchmark
 | 0.8.0, with offsets and packed bytes | 3,991 | 3,188 | 1,827 |
 | The first version | 7,421 | 3,682 | 2,412 |
 | One patch for adjacent fields, and the look-ups below | 6,116 | 3,134 | 1,897 |
-| Records made in place, with the parser's fast digits | 5,730 | 3,134 | 1,897 |
+| Records made in place, with the parser's fast digits | 5,753 | 3,134 | 1,898 |
 
-The first version cost 840 instructions even with no layout declared. It caught refusals as exceptions inside the builder, whose state then lived in memory and not in registers. Refusals are now recorded by a separate object.
+The first version cost 840 instructions even with no layout declared. Recording refusals in a separate object, in place of catching them inside the builder, and inlining the look-ups won back 530 of them.
 A pattern's prefix is compared as two words, and a name is found by the hash that the receipt needs anyway. A cache of the last key's layout was dropped, since comparing keys cost as much as matching them.
 `std::ranges::copy` from a `string_view` compiled to a loop over bytes, which cost 320 instructions a write.
+
+A name costs about 140 instructions more than 0.8.0's unchecked offset, and a checked offset about 95. Client threads thus run 44% more for this write, of which about 170 are the parser's for its further words. That is the price of the guarantee, and the budget was raised. Its effect on a cluster's rate has not been timed.

@@ -134,7 +134,8 @@ TEST_F(SmallBudget, WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong) {
   const auto readers = start_waiting_reads(80);
   const std::string value(kMaxValueBytes, 'v');
   connect().expect(request({"WRITE", "PUT", "a", value, "PUT", "b", value, "PUT", "c", value}), ":1\r\n");
-  EXPECT_GT(node->client_counters.reads_refused, 0);
+  // A thread publishes its counts at the end of its turn.
+  EXPECT_TRUE(eventually([&] { return node->client_counters.reads_refused > 0; }));
   EXPECT_EQ(evicted(), 0);
 }
 
