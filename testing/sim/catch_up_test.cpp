@@ -254,6 +254,34 @@ TEST_F(Directed, NorDoesAReignInWhichNoStandbyAgreed) {
   trial->settle();
 }
 
+TEST_F(Directed, NorDoesAReignThatEndsBecauseWritesCannotBeTakenBack) {
+  start();
+  const Epoch epoch = log(0).applied().epoch;
+  trial->stop_writing();
+  run(5);
+  Write leave_one_key{.steps = {{writes::Verb::put, 0, {.size = 64}}}};
+  for (std::size_t key = 1; key < kKeys.size(); ++key)
+    leave_one_key.steps.push_back({writes::Verb::remove, static_cast<std::uint8_t>(key)});
+  submit(leave_one_key);
+  run(2);
+  impose(fault::Rule{.from = nodes({0}), .drop = 1});
+  submit({.steps = {{writes::Verb::add, 0, {.number = 1}}}});
+  run(0.3);
+  table::Table& table = process(0).table();
+  ASSERT_TRUE(table.has_unpublished());
+  const std::uint64_t right = table.hash();
+  damage(0);
+  // As a primary does whose commits are stuck, if no scrub has found the damage by then.
+  ASSERT_FALSE(table.rewind());
+  ASSERT_NE(table.hash(), right);
+  while (process(0).peer().is_primary() && world.now() < Instant{1s}) trial->run_for(scenario.latency);
+  ASSERT_FALSE(process(0).peer().table_is_whole());
+  const auto [sequence, hash] = log(0).proven().value();
+  EXPECT_EQ(hash, cluster().oracle.find(epoch, sequence).fate.hash);
+  trial->resume_writing();
+  trial->settle();
+}
+
 // An idle node's hash has agreed at its position already, and a primary goes on showing that one.
 TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd) {
   start();
