@@ -11,7 +11,7 @@ _TABLE = [reduce(lambda crc, _: crc >> 1 ^ (0x82F63B78 if crc & 1 else 0), range
 
 
 def crc(data):
-    return reduce(lambda state, byte: state >> 8 ^ _TABLE[(state ^ byte) & 255], data, 0xFFFFFFFF) ^ 0xFFFFFFFF
+    return reduce(lambda bits, byte: bits >> 8 ^ _TABLE[(bits ^ byte) & 255], data, 0xFFFFFFFF) ^ 0xFFFFFFFF
 
 
 def summed_request(request, tag):

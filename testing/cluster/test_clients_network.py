@@ -344,7 +344,7 @@ def test_a_write_does_not_wait_out_another_threads_search_for_the_primary(relaye
 
 def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):
     relay.port = lab.node(5)["port"]
-    relay.on_request = lambda link, data: link.client.sendall(forged(b"-WRONGPASS invalid password\r\n", data))
+    relay.on_request = lambda link, data: link.client.sendall(forged(b"-WRONGPASS bad password\r\n", data))
     assert connect(relay.address, lab.address(6)).write(Write().put("k", "v"))
     assert connect(relay.address, lab.address(6)).read("other").values == [None]
     alone = connect(relay.address)
