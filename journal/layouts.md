@@ -62,4 +62,4 @@ The first version cost 840 instructions even with no layout declared. Recording 
 A pattern's prefix is compared as two words, and a name is found by the hash that the receipt needs anyway. A cache of the last key's layout was dropped, since comparing keys cost as much as matching them.
 `std::ranges::copy` from a `string_view` compiled to a loop over bytes, which cost 320 instructions a write.
 
-A name costs about 140 instructions more than 0.8.0's unchecked offset, and a checked offset about 95. Client threads thus run 44% more for this write, of which about 170 are the parser's for its further words. That is the price of the guarantee, and the budget was raised. Its effect on a cluster's rate has not been timed.
+With a pattern such as `account:?`, a name costs about 120 instructions more than 0.8.0's unchecked offset, or 22 ns on a busy machine, and a checked offset about 95. With `pos:?:*`, whose parts must be walked, a name costs up to 330. Client threads thus run 44% more for this write, of which about 170 are the parser's for its further words. That is the price of the guarantee, and the budget was raised. Its effect on a cluster's rate has not been timed.
