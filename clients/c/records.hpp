@@ -68,7 +68,7 @@ class Copy {
   void put(std::uint64_t number) { put_raw(&number, sizeof number); }
   void put(const tidecast_bytes& bytes) {
     put(bytes.data ? bytes.size : UINT64_MAX);
-    put_raw(bytes.data, bytes.size);
+    if (bytes.data) put_raw(bytes.data, bytes.size);
   }
   void put(const tidecast_record& record) {
     put(record.count);

@@ -14,7 +14,7 @@ ORDINARY_ENDS = (None, "exit 0", "signal 9", "signal 15")
 
 def pytest_collection_modifyitems(items):
     """The longest tests start first, so that no worker is left alone with them at the end."""
-    items.sort(key=lambda item: item.path.name != "test_torture.py")
+    items.sort(key=lambda item: item.path.name not in ("test_git_installs.py", "test_torture.py"))
 
 
 def pytest_configure(config):

@@ -9,12 +9,14 @@
 #include "base/clock.hpp"
 
 // Its headers would double the time to compile each file of this layer.
+// NOLINTBEGIN(readability-identifier-naming)
 namespace spdlog {
 class logger;
 namespace details {
 class thread_pool;
 }
 }  // namespace spdlog
+// NOLINTEND(readability-identifier-naming)
 
 namespace tidecast::resp {
 

@@ -32,7 +32,10 @@ class Command {
   std::optional<std::string> advance(Book& book) try {
     if (step_.scan) {
       const auto next = book.values.upper_bound(cursor_);
-      if (next != book.values.end() && step_.scan->visit(cursor_ = next->first, next->second)) return {};
+      if (next != book.values.end()) {
+        cursor_ = next->first;
+        if (step_.scan->visit(cursor_, next->second)) return {};
+      }
       std::exchange(step_.scan, nullptr)->is_finished = true;
     } else if (const auto next = std::exchange(step_.next, nullptr)) {
       if (basis_ == book.layouts->version()) book.layouts = next;

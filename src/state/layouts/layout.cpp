@@ -67,7 +67,7 @@ void Layout::make_index() {
     for (const FieldId id : {id_of_name(field.name), id_of_offset(field.offset)}) {
       if (find(id)) fail("the layout has two fields called {}", field.name);
       std::size_t at = static_cast<std::uint64_t>(id) >> shift_;
-      while (index_[at].id != FieldId::none) ++at;
+      while (index_[at].id != FieldId{}) ++at;
       index_[at] = {id, place};
     }
   }

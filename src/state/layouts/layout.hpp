@@ -51,7 +51,7 @@ struct Field {
 };
 
 // A name or an offset, hashed. Receipts keep those of names, so that hash is fixed.
-enum class FieldId : std::uint64_t { none };
+enum class FieldId : std::uint64_t {};  // Zero is none.
 FieldId id_of_name(std::string_view name);
 constexpr FieldId id_of_offset(std::uint32_t offset) { return FieldId{(offset + 1ULL) * 0x9e3779b97f4a7c15}; }
 
@@ -77,7 +77,7 @@ class Layout {
   [[gnu::always_inline]] const Field* find(FieldId id) const {
     for (std::size_t at = static_cast<std::uint64_t>(id) >> shift_;; ++at) {
       if (index_[at].id == id) return &fields_[index_[at].field];
-      if (index_[at].id == FieldId::none) return nullptr;
+      if (index_[at].id == FieldId{}) return nullptr;
     }
   }
   // The field that has that byte of a record, or null.
@@ -102,7 +102,7 @@ class Layout {
 
  private:
   struct Indexed {
-    FieldId id = FieldId::none;
+    FieldId id{};
     std::size_t field = 0;
   };
 
