@@ -39,17 +39,21 @@ def main() -> None:
     parser.add_argument("--name", default="cluster")
     parser.add_argument("--seconds", type=float, default=60, help="for which a rate must hold")
     parser.add_argument("--flood", type=float, default=8e6, help="the first offer, in writes a second")
+    parser.add_argument("--ceiling", type=float, help="a rate to search below, in place of the flood")
     parser.add_argument("--tries", type=int, default=5, help="the most runs after that")
     parser.add_argument("--reports", help="a file that gets each whole report")
     options, others = parser.parse_known_args()
+    stand_ins = 0
 
     def run(writes: float, seconds: float) -> Result:
+        nonlocal stand_ins
         name = f"{options.name} {writes / 1e6:.2f}M for {seconds:g} s"
         try:
             report = measure("bench", *others, "--writes", round(writes), "--seconds", seconds)
         except subprocess.CalledProcessError as error:
             wrong = json.loads(error.output or "{}").get("first_wrong_answers", [])
             sys.exit("\n".join([f"{name}: FAILED", *wrong]))
+        stand_ins = report["run"].get("stand_ins", 0)
         if options.reports:
             with open(options.reports, "a") as file:
                 print(name, json.dumps(report), file=file)
@@ -57,8 +61,8 @@ def main() -> None:
               summary.describe(report), flush=True)
         return report
 
-    flood = run(options.flood, min(options.seconds, FLOOD_SECONDS))
-    most = missed = max(flood["writes_per_s"], 1)
+    most = options.ceiling or max(run(options.flood, min(options.seconds, FLOOD_SECONDS))["writes_per_s"], 1)
+    missed = most
     held = 0.0
     for _ in range(options.tries):
         offer = next_offer(most, held, missed)
@@ -69,7 +73,7 @@ def main() -> None:
         else:
             missed = offer
     found = f"holds {held / 1e6:.2f} million writes a second" if held else "held no rate that was tried"
-    print(f"{options.name}: {found}, with {flood['run'].get('stand_ins', 'no')} stand-ins")
+    print(f"{options.name}: {found}, with {stand_ins} stand-ins")
 
 
 if __name__ == "__main__":
