@@ -164,7 +164,7 @@ Wait Connection::run_window() {
       check.add(input_.view().substr(0, window.bytes(index)));
       if (!check.holds()) return refuse_damaged();
       session_.take_tag(sum->tag);
-    } else if (session_.replies().has_sums()) {
+    } else if (session_.replies().has_sums() || window.has_broken_sum(index)) {
       return refuse_damaged();
     }
     const Wait wait = session_.execute(window.words(index));

@@ -66,6 +66,15 @@ TEST_F(Sums, NoFlippedBitOfAWriteIsAppliedOrAnswered) {
   EXPECT_GT(node->client_counters.damaged_requests, 0);
 }
 
+TEST_F(Sums, ADamagedSumOfAFirstRequestIsNoUnknownCommand) {
+  const std::string sound = summed(2, {"AUTH", "password"});
+  std::vector<std::string> damaged{"*1" + sound.substr(2)};
+  for (std::size_t digit = 1; digit <= 16; ++digit)
+    damaged.emplace_back(sound)[sound.find('#') + digit] ^= 0x40;
+  for (const std::string& bytes : damaged) connect().expect(bytes, fmt::format("-{}\r\n", kDamagedRequest));
+  connect().expect(request({"#", "remark"}), "-ERR unknown command '#'\r\n");
+}
+
 TEST_F(Sums, ARequestIsTooLargeOnlyIfItsSumHolds) {
   for (const auto& words :
        {put("k", std::string(kMaxValueBytes + 1, 'v')), std::vector<std::string>(99'999, "v")}) {

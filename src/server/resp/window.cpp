@@ -6,6 +6,8 @@ namespace {
 // Ends a window early, so that one whose first request must wait wastes little work.
 constexpr std::size_t kEnoughWords = 128;
 
+bool looks_like_sum(std::string_view word) { return word.size() == 17 && word.starts_with('#'); }
+
 void add_keys(Words keys, std::vector<Range>& ranges) {
   for (const std::string_view key : keys) ranges.emplace_back().key = key;
 }
@@ -32,9 +34,10 @@ Parsed Window::fill(std::string_view input) {
       break;
     }
     Request& request = requests_[count_] = {parsed.size, first_word, parser_.words().size() - first_word};
-    if (request.words > 1 && parser_.words()[first_word].starts_with('#')) {
+    if (request.words > 0 && looks_like_sum(parser_.words()[first_word])) {
       request.sum = RequestSum::of(input);
-      if (request.sum) ++request.first_word, --request.words;
+      request.has_broken_sum = !request.sum;
+      ++request.first_word, --request.words;
     }
     input.remove_prefix(parsed.size);
   }

@@ -18,6 +18,7 @@ class Window {
   std::size_t requests() const { return count_; }
   std::size_t bytes(std::size_t index) const { return requests_[index].bytes; }
   const std::optional<RequestSum>& sum(std::size_t index) const { return requests_[index].sum; }
+  bool has_broken_sum(std::size_t index) const { return requests_[index].has_broken_sum; }
   // Without that of its sum.
   Words words(std::size_t index) const {
     return parser_.words().subspan(requests_[index].first_word, requests_[index].words);
@@ -29,6 +30,7 @@ class Window {
     std::size_t first_word;
     std::size_t words;
     std::optional<RequestSum> sum;
+    bool has_broken_sum = false;
   };
 
   Parser parser_;
