@@ -30,7 +30,7 @@ A segment of an earlier format is removed and never reused, since its old bytes 
 ## What it gives up
 
 A write that leaves noise in two blocks and no sector unwritten before them is the same bytes as damage, so one of the two verdicts had to go. Such a voter now refuses to start, where it used to drop the batch. Noise in one block, as where a disk loses power in mid-sector, never stops a start.
-`CrashTest` used to fill any number of sectors with noise, and four of its four seeds failed, as they had to. It now confines noise to one block of each write, and still leaves any sectors old or zeroed.
+`CrashTest` used to fill any number of sectors with noise, and four of its four seeds failed, as they had to. The tests of power cuts still tear in that way. Only if a start calls the copy damaged do they make it again with noise in one block of each write, and that copy must start. Two cuts in a row [could add up](bugs/K1521-noise-of-two-power-cuts.md).
 
 Damage that zeroes sectors in two blocks, or a disk that forgets a write, still looks torn. `last-batch` finds that after a mere crash, so it stays, and its tests now stage that damage. What is left is the limit in the fault model.
 

@@ -83,8 +83,12 @@ PromiseFile PromiseFile::take_over(const Folder& folder) {
     found = draft(folder, found.promise_, found.manifest_, found.saves_, found.origin_);
     found.publish(folder);
   }
+  wal::erase_noise(found.file_, slot_of(found.saves_ + 1));
   // The voter may now act on a save that was torn, and one bad block must not take that back.
-  if (found.has_bad_block_) found.save(found.promise_);
+  if (found.has_bad_block_) {
+    found.save(found.promise_);
+    wal::erase_noise(found.file_, slot_of(found.saves_ + 1));
+  }
   return found;
 }
 

@@ -89,7 +89,7 @@ TEST_F(LastBatchTest, NoSubsetOfItsSectorsIsTakenForDamage) {
       const wal::StampedBlocks blocks{kLast, to_bytes(bytes)};
       ASSERT_TRUE(blocks.has_unwritten_sector(tag)) << written;
       ASSERT_EQ(blocks.read(tag, content.data()) == 1, has_whole_block(written)) << written;
-      ASSERT_EQ(blocks.shows(tag), written != 0) << written;
+      ASSERT_EQ(blocks.is_unwritten(tag), written == 0) << written;
     }
   }
 }
@@ -139,6 +139,14 @@ TEST_F(LastBatchTest, ATearMayLeaveNoiseInAnyOneBlockOfALongBatch) {
       ASSERT_TRUE(wal::survey(folder, 0).damaged) << noisy << " " << other;
     }
   }
+}
+
+TEST_F(LastBatchTest, TheNoiseOfTwoPowerCutsIsNoDamage) {
+  write_at(segment, kLast, noise(kBlock) + std::string(kBlock, '\0'));
+  // The next write goes to that place, if a start goes on in this segment.
+  if (wal::resume(Folder(folder, Folder::Access::write).directory(), wal::survey(folder, 0)))
+    write_at(segment, kLast + kBlock, noise(kBlock));
+  EXPECT_EQ(Voter({.folder = folder}).end, before.position);
 }
 
 TEST_F(LastBatchTest, DamageToAnyTwoOfItsSectorsIsFound) {
@@ -234,6 +242,16 @@ TEST_F(VoteTest, OneThatAStartKeptFromATearSurvivesABadBlockToo) {
   PromiseFile::take_over(Folder(folder, Folder::Access::write));
   flip_byte(file, slot + 100);
   EXPECT_EQ(epoch(), Epoch{3});
+}
+
+TEST_F(VoteTest, TheNoiseOfTwoPowerCutsIsNoDamage) {
+  for (const auto& [first, second] : {std::pair(slot, slot + kBlock), std::pair(slot + kBlock, slot)}) {
+    write_at(file, slot, old);
+    write_at(file, first, noise(kBlock));
+    PromiseFile::take_over(Folder(folder, Folder::Access::write));
+    write_at(file, second, noise(kBlock));  // The next save goes to the same slot.
+    EXPECT_EQ(epoch(), Epoch{2});
+  }
 }
 
 TEST_F(VoteTest, AFileThatIsCutToTheSizeOfAnOldOneIsDamaged) {

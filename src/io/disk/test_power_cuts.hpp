@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "disk/contents.hpp"
 #include "disk/test_voter.hpp"
 
 namespace tidecast::disk::test {
@@ -69,17 +70,34 @@ class PowerCuts {
   }
 
   // With the folder's names as they are, or as they were at its last sync.
+  //
+  // Noise in two blocks of a write can be the very bytes of damage. Only where a start says so is the copy
+  // made again, with the same tears and noise in one block of each.
   void copy(const fs::path& to) {
-    fs::create_directory(to);
-    for (const fs::path& file : fs::directory_iterator(random_.chance(0.5) ? folder_ : synced_names_)) {
-      const fs::path image = to / file.filename();
-      copy_sparsely(file, image);
-      for (const auto& [offset, old] : unsynced_[inode_of(file)]) tear(image, offset, old);
-    }
+    const Random before = random_;
+    copy_with_noise_in(SIZE_MAX, to);
+    if (!is_called_damaged(to)) return;
+    random_ = before;
+    copy_with_noise_in(1, to);
   }
 
  private:
   static constexpr std::size_t kSector = wal::kSector;
+
+  void copy_with_noise_in(std::size_t blocks, const fs::path& to) {
+    fs::create_directory(to);
+    for (const fs::path& file : fs::directory_iterator(random_.chance(0.5) ? folder_ : synced_names_)) {
+      const fs::path image = to / file.filename();
+      copy_sparsely(file, image);
+      for (const auto& [offset, old] : unsynced_[inode_of(file)]) tear(image, offset, old, blocks);
+    }
+  }
+
+  static bool is_called_damaged(const fs::path& image) {
+    const Folder folder(image, Folder::Access::read);
+    const std::string error = error_of([&] { const Contents contents(folder); });
+    return error.find("was not torn") != std::string::npos;
+  }
 
   void keep_names() {
     synced_names_ = scratch_ / std::to_string(++folder_syncs_);
@@ -96,9 +114,8 @@ class PowerCuts {
     fs::resize_file(to, fs::file_size(from));
   }
 
-  // From some sector on, or here and there, the write leaves old bytes or zeros, or noise in one block and
-  // old bytes in the rest. More noise than that is damage.
-  void tear(const fs::path& image, std::uint64_t offset, const std::string& old) {
+  // From some sector on, or here and there, the write leaves old bytes, zeros or noise.
+  void tear(const fs::path& image, std::uint64_t offset, const std::string& old, std::size_t noisy_blocks) {
     std::fstream file(image, std::ios::in | std::ios::out | std::ios::binary);
     const std::uint64_t first = random_.below(old.size() / kSector + 1) * kSector;
     const double share = random_.chance(0.5) ? 1 : 0.3;
@@ -106,7 +123,7 @@ class PowerCuts {
     const std::uint64_t from = random_.chance(0.3) ? 0 : first;
     for (std::size_t at = from; at < old.size(); at += kSector) {
       std::string sector = remains == 2 ? std::string(kSector, '\0') : old.substr(at, kSector);
-      if (remains == 1 && at / wal::kBlock == from / wal::kBlock)
+      if (remains == 1 && at / wal::kBlock - from / wal::kBlock < noisy_blocks)
         std::ranges::generate(sector, [&] { return static_cast<char>(random_.next()); });
       if (random_.chance(share)) file.seekp(offset + at) << sector;
     }

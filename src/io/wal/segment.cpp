@@ -139,7 +139,7 @@ bool SegmentReader::is_damaged_at(std::uint64_t offset) {
 bool SegmentReader::is_unwritten_from(std::uint64_t offset) {
   if (!label_.is_stamped) return false;
   for (; offset < label_.size; offset += kBlock) {
-    if (StampedBlocks{offset, view(offset, offset + kBlock)}.shows(tag())) return false;
+    if (!StampedBlocks{offset, view(offset, offset + kBlock)}.is_unwritten(tag())) return false;
   }
   return true;
 }

@@ -30,4 +30,15 @@ std::vector<SlotContent> read_slot(const File& file, std::uint64_t offset) {
   return found;
 }
 
+void erase_noise(File& file, std::uint64_t offset) {
+  alignas(kBlock) std::array<std::byte, kBlock> block{};
+  for (std::uint64_t at = offset; at < offset + kSlotBytes; at += kBlock) {
+    file.read(at, block);
+    if (!StampedBlocks{at, block}.has_noise()) continue;
+    block = {};
+    file.write(at, block);
+    file.sync();
+  }
+}
+
 }  // namespace tidecast::wal

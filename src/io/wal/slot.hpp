@@ -18,4 +18,8 @@ struct SlotContent {
 // the last write was whole, and cannot be read.
 std::vector<SlotContent> read_slot(const File& file, std::uint64_t offset);
 
+// Zeroes a block that holds noise, which the noise of a later torn write would join to look like damage. That
+// changes nothing that can be read. Durable on return.
+void erase_noise(File& file, std::uint64_t offset);
+
 }  // namespace tidecast::wal

@@ -26,6 +26,15 @@ std::optional<Tag> tag_at(const StampedBlocks& blocks, std::size_t at) {
   return is_sound ? std::optional(found.tag) : std::nullopt;
 }
 
+bool is_zero_at(const StampedBlocks& blocks, std::size_t at) {
+  static constexpr std::array<std::byte, kSector> kZeros{};
+  return std::memcmp(&blocks.bytes[at], kZeros.data(), kSector) == 0;
+}
+
+bool is_unwritten_at(const StampedBlocks& blocks, std::size_t at, Tag tag) {
+  return is_zero_at(blocks, at) || tag_at(blocks, at).value_or(tag) != tag;
+}
+
 // GCC would turn a memcpy of this size into `rep movsq`, which is slow to start.
 void copy_sector(const std::byte* from, std::byte* to) { std::memmove(to, from, kSectorContent); }
 
@@ -86,17 +95,22 @@ bool StampedBlocks::is_written(Tag tag) const {
 }
 
 bool StampedBlocks::has_unwritten_sector(Tag tag) const {
-  constexpr std::array<std::byte, kSector> kZeros{};
   for (std::size_t at = 0; at < bytes.size(); at += kSector) {
-    if (tag_at(*this, at).value_or(tag) != tag || std::ranges::equal(bytes.subspan(at, kSector), kZeros))
-      return true;
+    if (is_unwritten_at(*this, at, tag)) return true;
   }
   return false;
 }
 
-bool StampedBlocks::shows(Tag tag) const {
+bool StampedBlocks::is_unwritten(Tag tag) const {
   for (std::size_t at = 0; at < bytes.size(); at += kSector) {
-    if (stamp_at(*this, at).tag == tag) return true;
+    if (!is_unwritten_at(*this, at, tag)) return false;
+  }
+  return true;
+}
+
+bool StampedBlocks::has_noise() const {
+  for (std::size_t at = 0; at < bytes.size(); at += kSector) {
+    if (!is_zero_at(*this, at) && !tag_at(*this, at)) return true;
   }
   return false;
 }

@@ -47,8 +47,10 @@ struct StampedBlocks {
   bool is_written(Tag tag) const;
   // Whether a sector is still as before that write: zeros, or sound with another tag.
   bool has_unwritten_sector(Tag tag) const;
-  // Whether any sector names that tag, even a damaged one.
-  bool shows(Tag tag) const;
+  // Whether every sector is.
+  bool is_unwritten(Tag tag) const;
+  // Whether a sector is neither zeros nor sound.
+  bool has_noise() const;
   // Those of the sound sectors.
   std::set<Tag> tags() const;
 };
