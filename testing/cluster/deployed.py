@@ -19,6 +19,7 @@ from harness import RELAXED, TIDECAST, eventually, run, tidecast
 from resp_client import Client
 
 NOBODY = 65534
+NEVER_HELD = "machine.never_held = true\n"
 UNIT = (Path(__file__).parents[2] / "packaging/tidecast.service").read_text()
 LIBC = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNET = 0x40000000
@@ -82,7 +83,7 @@ class Deployed(ExitStack):
                     "cluster_file": "../var/cluster", "table_group": "nogroup", "retransmit_buffer": "4MiB",
                     **(settings or {})}
         (self.folder / "common.toml").write_text(
-            "machine.never_held = true\n" + "".join(f"{k} = {v!r}\n" for k, v in settings.items()))
+            NEVER_HELD + "".join(f"{k} = {v!r}\n" for k, v in settings.items()))
         hosts = [f"{self.ip(node)} nic{100 * self._segment + node}\n" for node in self.nodes]
         (self.folder / "hosts").write_text("".join(hosts))
         for host in (self.folder / f"host{node}" for node in self.nodes):

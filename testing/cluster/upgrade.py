@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, VOTERS, Cluster, LocalReader, first_served
-from deployed import NOBODY, Deployed
+from deployed import NEVER_HELD, NOBODY, Deployed
 from harness import TIDECAST, eventually, run, tidecast
 from load import Load
 from operating import BRISK
@@ -163,12 +163,16 @@ def test_the_way_back_works_after_every_step_of_the_upgrade(monkeypatch, tmp_pat
 
     with Deployed() as hosts:
         use(OLDER)
+        monkeypatch.setattr("deployed.NEVER_HELD", "")  # That release has no such setting.
         hosts.deploy()
         put(b"before")
         hosts.command("backup", tmp_path / "backup", "--server", f"{hosts.ip(5)}:7400")
         cluster_id = hosts.id()
         shutil.copytree(hosts.site, tmp_path / "site", symlinks=True)
+        common = hosts.folder / "common.toml"
+        older_settings = common.read_text()
         use(TIDECAST)
+        common.write_text(NEVER_HELD + older_settings)
         shutil.rmtree(hosts.data(2))  # A disk that is lost meanwhile stops nothing.
         configure("--cluster", cluster_id)
         assert start_and_read() == b"before"
@@ -182,6 +186,7 @@ def test_the_way_back_works_after_every_step_of_the_upgrade(monkeypatch, tmp_pat
         hosts.data(5).with_name("cluster").unlink()
         shutil.rmtree(hosts.site)
         shutil.move(tmp_path / "site", hosts.site)
+        common.write_text(older_settings)
         for node in hosts.nodes:
             hosts.copy_files(node, "*")
         for node in VOTERS:
