@@ -156,7 +156,7 @@ class Demo:
         writes, reads = share * WHOLE_WRITES, share * WHOLE_READS
         for _ in range(LOAD_TRIES):
             size = self.size._replace(workload="fields", writes=math.ceil(writes), reads=math.ceil(reads))
-            run = self.bench(2 * self.seconds, "--connections", 2, "--ranges", size=size)
+            run = self.bench(2 * self.seconds, "--connections", 2, "--names", size=size)
             if run["kept_up"]:
                 break
             writes, reads = next_offer(writes, run["writes_per_s"]), next_offer(reads, run["reads_per_s"])

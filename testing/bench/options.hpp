@@ -71,6 +71,7 @@ struct Options {
   bool sudden = false;
   Via via = Via::local;
   bool ranges = false;
+  bool names = false;  // Local reads take those ranges as fields.
   std::optional<std::size_t> read_from;
 
   Event event = Event::none;

@@ -36,6 +36,11 @@ def test_reads_by_range_are_checked_too(lab, workload, via):
     assert bench("--dir", lab.dir, "--workload", workload, "--via", via, "--ranges")["reads_per_s"] > 0
 
 
+@pytest.mark.parametrize("workload", ["fields", "fills", "trading"])
+def test_reads_by_name_are_checked(lab, workload):
+    assert bench("--dir", lab.dir, "--workload", workload, "--via", "local", "--names")["reads_per_s"] > 0
+
+
 def test_readers_take_turns_with_crowded_replicas(start_lab):
     core = max(os.sched_getaffinity(0))
     lab = start_lab(6, "--idle", "yield", "--cores", core, "--share-session", "--nice", 0)

@@ -43,6 +43,9 @@ void add_load(CLI::App& app, Options& options) {
   add_choice<Via>(app, "--via", options.via, {{"local", Via::local}, {"resp", Via::resp}},
                   "How to read (local)");
   app.add_flag("--ranges", options.ranges, "Read only the bytes that writes change, not whole records");
+  app.add_flag_callback(
+      "--names", [&options] { options.ranges = options.names = true; },
+      "Read those bytes as named fields, through the local reader");
   app.add_option("--read-from", options.read_from, "Read only this replica");
   app.add_option("--seconds", options.seconds, "Time at the full rate, or before each event. 0 only loads")
       ->check(real_range(0.0, 86400.0));
