@@ -52,6 +52,14 @@ def test_clocks_that_differ_by_a_second_and_drift_change_nothing(start_lab):
     assert_only_6_is_late(lags_of(report))
 
 
+def test_the_bounds_are_true_at_any_speed(lab):
+    lab.run("fault", "--to", 6, "--delay", f"{DELAY_US}us")
+    report = json.loads(tidecast("bench", "--dir", lab.dir, *LOAD, "--json").stdout)
+    late = lags_of(report)[6]
+    assert late["at_least_us"]["p50"] <= report["apply_to_serve_us"]["slowest_p50"]
+    assert late["at_most_us"]["p50"] >= DELAY_US
+
+
 def test_a_replica_that_cannot_be_asked_leaves_no_goal_met(lab):
     lab.run("stop", 6)
     result = tidecast("bench", "--server", lab.address(1), *LOAD, "--lag", "10s", check=False)
