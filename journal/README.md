@@ -185,5 +185,6 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [outside-check-of-two-sites.md](outside-check-of-two-sites.md) | Do the promises of two sites hold, and what was not checked? |
 | [outside-check-of-groups.md](outside-check-of-groups.md) | Do the promises hold for `FIND`, and for a feed that leaves misfits out? |
 | [outside-check-of-last-losses.md](outside-check-of-last-losses.md) | Do the fixes to the last losses of 0.6.0 hold, and what was not tried? |
+| [outside-check-of-0.9.0-fields.md](outside-check-of-0.9.0-fields.md) | Do layouts, tickets and the Python binding hold, and are the changed tests as strict? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
 | [where-the-time-goes.md](where-the-time-goes.md) | How far is each phase of the full-size job from the hardware's limit, and why? |

@@ -34,7 +34,7 @@ def test_clauses_run_in_order_and_reach_a_replica(lab):
 
 def test_a_failed_guard_names_its_clause_and_applies_nothing(lab):
     client = lab.client(patience=10)
-    client.declare("n value INT", "n value INT rest BYTES")
+    client.declare("n value INT", "n value INT rest BYTES 1")
     first = client.call("PUTINT", "n", 1)
     last = client.call("PUTINT", "n", 2**53 - 1)
     for clause, reason in [(("ABSENT", "n"), "exists"), (("PATCH", "none", 0, "x"), "missing"),

@@ -13,7 +13,7 @@ from test_bulk import on, refusal, restore_all, whole
 from test_sites import PROMOTE, await_closed, put_at_both, site, start_sites  # noqa: F401
 
 ACCOUNT = "account:? limit INT state TEXT 8"
-GROWN = ACCOUNT + " used INT notes BYTES"
+GROWN = ACCOUNT + " used INT notes BYTES 3"
 LARGEST = 2**53 - 1
 
 
@@ -35,7 +35,7 @@ def fill(lab):
     declare(lab, ACCOUNT, "limit:? INT", "unused:? n INT")
     put_account(lab, "account:1", limit=-LARGEST, state="=öppen")
     declare(lab, GROWN)
-    put_account(lab, "account:2", limit=1000, state="", used=250, notes=b"\xff\0")
+    put_account(lab, "account:2", limit=1000, state="", used=250, notes=b"\xff\0\0")
     lab.converge(lab.client().call("WRITE", "PUTINT", "limit:7", LARGEST, "PUT", "raw", b"\xfe"))
     return ("account:1", "account:2", "limit:7", "raw")
 
@@ -48,9 +48,9 @@ def test_an_export_gives_an_empty_cluster_the_same_layouts_and_bytes(start_lab, 
     with open(file, encoding="utf-8") as text:
         if name.endswith(".csv"):
             row = next(row for row in csv.DictReader(text) if row["key_escaped"] == "account:2")
-            assert (row["limit"], row["used"], row["notes"]) == ("1000", "250", "base64:/wA=")
+            assert (row["limit"], row["used"], row["notes"]) == ("1000", "250", "base64:/wAA")
         else:
-            assert {"limit": 1000, "state": "", "used": 250, "notes": {"base64": "/wA="}} in [
+            assert {"limit": 1000, "state": "", "used": 250, "notes": {"base64": "/wAA"}} in [
                 json.loads(line).get("fields") for line in text]
     assert "4 rows can be imported" in tidecast("import", file, "--check").stdout
     for _ in range(2):

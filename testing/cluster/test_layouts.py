@@ -68,6 +68,7 @@ WRONG_WRITES = [
     (words("PATCH account:7 notes abcde"), "one BYTES field"),
     (words("ATMOSTKEY account:7 exposure account:7 4"), "no field"),
     (words("ATMOST account:7 limt 5"), "no field"),
+    *[(words(f"EQUALS {place}"), "part of an INT") for place in ("limit:7 0 1000", "account:7 12 0000open")],
     (words("ADD account:7 state 1"), "not an INT"),
     (words("PATCHINT account:7 16 1"), "not an INT"),
     (words("PUTINT account:7 1000"), "not one INT"),
@@ -105,6 +106,13 @@ def test_wrong_writes_are_refused_whole_and_take_no_number(lab, client):
     assert refusal(lab.client(5), "WRITE", "ATMOST", "account:7", "limt", 5).startswith("NOTPRIMARY")
 
 
+def test_equals_at_an_offset_takes_no_digit_for_an_integer(client):
+    client.call("WRITE", *open_account(), "PUTINT", "limit:7", ord("0"))
+    assert "part of an INT" in refusal(client, *words("WRITE EQUALS limit:7 0 0"))
+    for offset, stored in (0, account(1000, 0)), (8, int64(0)), (8, int64(0) + b"op"), (17, b"pe"), (3, b""):
+        client.call("WRITE", "EQUALS", "account:7", offset, stored)
+
+
 def test_a_refusal_keeps_its_place_in_a_pipeline(client):
     replies = client.pipeline([["PUT", "a", 1], ["PUT", "limit:7", "x"], ["PING"], ["PUT", "a", 2]] * 50)
     assert all(isinstance(reply, ReplyError) for reply in replies[1::4]) and replies[2::4] == ["PONG"] * 50
@@ -115,6 +123,7 @@ def test_a_refusal_keeps_its_place_in_a_pipeline(client):
 def test_a_declaration_can_be_repeated_or_lengthened_but_not_changed(client):
     client.call(*open_account())
     longer = ACCOUNT + " fees INT desk TEXT 4"
+    assert "needs a size" in refusal(client, "LAYOUT", *words(ACCOUNT), "rest", "TEXT")
     number = client.declare(longer)
     assert client.declare(longer, ACCOUNT, ACCOUNT + " fees INT", "ADOPT " + longer) == number
     for other in ("account:? limit INT", ACCOUNT + " fee INT", "account:? exposure INT limit INT",

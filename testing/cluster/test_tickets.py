@@ -91,6 +91,21 @@ def test_a_stock_client_that_resends_does_not_undo_a_later_write(lab, proxy, sen
     assert send(stock, ticketed(stock, *RAISE)) and limit(lab) == b"raised"
 
 
+def test_an_exec_that_is_resent_alone_is_in_doubt(lab, proxy):
+    def cut_after_exec(link, data):
+        return link.cut() if data.startswith(b"*1\r\n:") else data
+
+    stock = resender(proxy)
+    write = ticketed(stock, *RAISE)
+    proxy.on_reply = cut_after_exec
+    stock = redis.Redis(connection_pool=stock.connection_pool, single_connection_client=True)
+    stock.execute_command("MULTI")
+    stock.execute_command(*write)
+    with pytest.raises(redis.ResponseError, match="^UNKNOWN"):
+        stock.execute_command("EXEC")
+    assert len(proxy.links) == 2 and limit(lab) == b"raised"
+
+
 @pytest.mark.parametrize("move", ["fail-over", "handover", "restart"])
 def test_a_copy_that_a_proxy_takes_to_a_later_primary_is_in_doubt(lab, proxy, move):
     def move_primary():

@@ -65,7 +65,7 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
     EXPECT_THAT(client.ask(bad), StartsWith("-ERR"));
     EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-EXECABORT"));
   }
-  EXPECT_EQ(client.ask("EXEC\n"), "-ERR EXEC without MULTI");
+  EXPECT_EQ(client.ask("EXEC\n"), "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied");
   client.expect("MULTI\nWRITE ONCE me 1 CLAIM 1\nWRITE ADD n 0 1\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:1\r\n:1\r\n");
   client.expect("MULTI\nREAD a\nREADAFTER 1 a b\nEXEC\n",

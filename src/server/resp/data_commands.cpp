@@ -98,7 +98,8 @@ Wait Session::multi(Words /*words*/) {
 }
 
 Wait Session::exec(Words /*words*/) try {
-  if (!transaction_) fail("ERR EXEC without MULTI");
+  // A stock client may have sent it again, on a new connection.
+  if (!transaction_) fail("UNKNOWN EXEC without MULTI: an earlier copy may have been applied");
   if (transaction_->is_in_doubt) refuse_copy();
   Wait wait = Wait::nothing;
   if (transaction_->spoiled) {

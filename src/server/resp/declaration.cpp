@@ -16,6 +16,9 @@ Declaration::Step change_to(Layouts next) {
   return {.next = std::make_shared<const Layouts>(std::move(next))};
 }
 
+// Its keys were written while it was active.
+bool is_being_dropped(const Layout& layout) { return !layout.is_active && layout.since % 2 == 1; }
+
 std::string_view pattern_in(Words words) { return words[is(words[0], "ADOPT") || is(words[0], "DROP")]; }
 
 }  // namespace
@@ -81,6 +84,9 @@ Declaration::Step Declaration::extend(const Layouts& in_force, const Layout& fou
     fail("ERR a layout can only gain fields at its end{}, and this one is: {}",
          found.is_one_number() ? ", if its fields have names" : "", fmt::join(found.words(), " "));
   }
+  // A record that lacks it would pass for one in which it is empty.
+  if (const layouts::Field& last = wanted_->fields().back(); last.takes_rest())
+    fail("ERR the field {} needs a size, since it is added to a layout", last.name);
   Layout longer = *wanted_;
   longer.required = found.required;
   longer.is_active = true;
@@ -105,15 +111,16 @@ bool Declaration::has_scanned(const Layout& layout) const {
 }
 
 Declaration::Step Declaration::scan(const Layout& layout) {
-  scan_ = std::make_shared<Scan>(Scan(layout, adopts_, !wanted_));
+  scan_ = std::make_shared<Scan>(Scan(layout, adopts_ || is_being_dropped(layout), !wanted_));
   return {.scan = scan_};
 }
 
 // The nonce has as many digits as any write's number, so a table that is full by then still takes the last
-// step.
+// step. It is odd for a drop.
 Declaration::Step Declaration::make_pending(const Layouts& in_force, Layout layout) {
   layout.is_active = false;
-  layout.since = nonce_ = (unpredictable<std::uint64_t>() & kMaxSequence) | (kMaxSequence + 1) / 2;
+  const std::uint64_t even = (unpredictable<std::uint64_t>() * 2 & kMaxSequence) | (kMaxSequence + 1) / 2;
+  layout.since = nonce_ = even + (wanted_ ? 0 : 1);
   return change_to(in_force.with(layout));
 }
 

@@ -114,6 +114,27 @@ TEST(Declaration, ADropThatMeetsALateKeyPutsTheLayoutBack) {
   EXPECT_EQ(book.layouts->entry(), before);
 }
 
+TEST(Declaration, DoesNotFinishADropThatHasMetALateKey) {
+  Book book;
+  Command("a:? INT").finish(book);
+  Command drop("DROP a:?");
+  while (book.layout()->is_active) drop.advance(book);
+  book.values["a:1"] = kNumber;
+  EXPECT_EQ(Command("a:? INT").finish(book), "OK");
+  EXPECT_THAT(drop.finish(book), HasSubstr("no keys"));
+  EXPECT_TRUE(book.layout() && book.layout()->is_active);
+}
+
+TEST(Declaration, AdoptsNoLateKeyWhenItGoesOn) {
+  for (int nonces = 0; nonces < 20; ++nonces) {
+    Book book;
+    run_until_pending("a:? INT", book);
+    book.values["a:1"] = kNumber;
+    EXPECT_THAT(Command("a:? INT").finish(book), HasSubstr("exist already"));
+    EXPECT_FALSE(book.layout());
+  }
+}
+
 TEST(Declaration, LeavesOtherDataUnderItsKeyAlone) {
   Book book{.values = {{std::string(layouts::kLayoutsKey), "from an earlier release"}}};
   EXPECT_THAT(Command("a:? INT").finish(book), HasSubstr("other data"));

@@ -72,6 +72,15 @@ std::uint32_t FieldRules::raw_patch(std::string_view key, std::string_view name,
   return offset;
 }
 
+void FieldRules::check_raw_comparison(std::string_view key, std::uint32_t offset, std::size_t size) {
+  const Layout* const layout = layouts_->of_key(key);
+  if (!layout || !cuts_an_integer(*layout, offset, size)) return;
+  attempt([&] {
+    fail("ERR EQUALS with an offset compares bytes, and these are only part of an INT of {}: name the field",
+         quote(key));
+  });
+}
+
 void FieldRules::check_lone_integer(std::string_view key) {
   attempt([&] {
     const Layout& layout = active_layout(key);

@@ -43,8 +43,9 @@ TEST_F(Sums, EachReplyHasItsRequestsTag) {
                     summed(7, {"EXEC"}) + summed(8, {"READ", "e"}) + summed(9, {"SNAPSHOT"}),
                 ":1\r\n" + reply(0xffffffff, ":2\r\n") + reply(0, ":3\r\n") + reply(1, "+PONG\r\n") +
                     reply(2, ":4\r\n") + reply(0xabcdef9, ":5\r\n") +
-                    reply(7, "-ERR EXEC without MULTI\r\n") + reply(8, "*2\r\n:5\r\n$1\r\n5\r\n") +
-                    reply(9, "$3\r\none\r\n") + reply(9, "$3\r\ntwo\r\n") + reply(9, "+OK\r\n"));
+                    reply(7, "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied\r\n") +
+                    reply(8, "*2\r\n:5\r\n$1\r\n5\r\n") + reply(9, "$3\r\none\r\n") +
+                    reply(9, "$3\r\ntwo\r\n") + reply(9, "+OK\r\n"));
 }
 
 TEST_F(Sums, ALargeReadHasOneSum) {

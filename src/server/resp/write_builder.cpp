@@ -180,7 +180,8 @@ class WriteBuilder::Build {
       case Verb::equals:
         clause.offset = to_offset(words[2]);
         clause.bytes = bytes;
-        return add(clause);
+        add(clause);
+        return rules_.check_raw_comparison(clause.key, clause.offset, bytes.size());
       case Verb::add:
       case Verb::at_most:
       case Verb::at_least: clause.number = number; return add_at(clause, words[2], true);

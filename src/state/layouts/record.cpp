@@ -80,6 +80,14 @@ std::string_view RecordMaker::make(const Layout& layout, Words names_and_values)
   return {room_.get(), end};
 }
 
+bool cuts_an_integer(const Layout& layout, std::uint32_t offset, std::size_t size) {
+  const auto is_inside = [&](std::uint32_t edge) {
+    const Field* const field = layout.field_over(edge);
+    return field && field->type == Type::integer && field->offset != edge;
+  };
+  return size > 0 && (is_inside(offset) || is_inside(offset + size));
+}
+
 std::string why_unfit(const Layout& layout, std::string_view value) {
   std::size_t end = 0, count = 0;
   for (const Field& field : layout.fields()) {

@@ -42,6 +42,9 @@ class RecordMaker {
   std::unique_ptr<char[]> room_ = std::make_unique_for_overwrite<char[]>(kMaxValueBytes);
 };
 
+// Whether those bytes of a record hold part of an integer, but not all of it.
+bool cuts_an_integer(const Layout& layout, std::uint32_t offset, std::size_t size);
+
 // Why no words could have made that value. Empty if some could.
 std::string why_unfit(const Layout& layout, std::string_view value);
 

@@ -1,5 +1,7 @@
 #include "writes/layout_check.hpp"
 
+#include "layouts/record.hpp"
+
 namespace tidecast::writes {
 namespace {
 
@@ -9,6 +11,8 @@ using layouts::Layout;
 bool means_the_same(const EncodedClause& clause, const Layout* then, const Layout* now) {
   const Verb verb = clause.verb();
   if (verb == Verb::remove || verb == Verb::unchanged || verb == Verb::absent) return true;
+  if (verb == Verb::equals && now && cuts_an_integer(*now, clause.offset(), clause.bytes().size()))
+    return false;
   if (then && then->is_active)
     return now && now->is_active && then->is_start_of(*now) && now->required <= then->required;
   if (!now || verb == Verb::equals) return true;

@@ -88,9 +88,10 @@ TEST_P(LayoutChecks, RawBytesStopAtTheDeclaration) {
           {set_default("a:2", "")},
           {patch("a:1", 7, "12")},
           {remove(layouts::kLayoutsKey)},
+          {equals("a:1", 0, std::string_view(kRecord).substr(0, 1))},
           {patch("a:1", 8, "12"), equals("a:1", 8, "12"), put("y", "1")},
           {absent("a:3"), remove("a:3")}},
-         {kChanged, kChanged, kChanged, kChanged, kDone, kDone});
+         {kChanged, kChanged, kChanged, kChanged, kChanged, kDone, kDone});
   };
   send_raw();
   declare(pending, active);
