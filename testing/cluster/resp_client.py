@@ -41,8 +41,13 @@ def _plain_clauses(words):
     verb = _verb(words[0]) if words else None
     if verb in _CHANGES:
         return words
-    is_plain = verb == "WRITE" and len(words) > 1 and _verb(words[1]) not in ("ONCE", "TICKET")
+    is_plain = verb == "WRITE" and len(words) > 1 and _verb(words[1]) not in ("ONCE", "TICKET", "INMULTI")
     return words[1:] if is_plain and any(_verb(word) in _CLAUSES for word in words) else None
+
+
+def as_part(words):
+    """For a MULTI: the same command, marked if it has the identity."""
+    return ("WRITE", "INMULTI", *words[1:]) if words[1] in ("ONCE", "TICKET") else words
 
 
 def _is_order(words):
@@ -118,11 +123,11 @@ class Client:
         verb = _verb(words[0]) if words else None
         if verb in ("MULTI", "EXEC", "DISCARD"):
             self._in_multi, self._has_identity = verb == "MULTI", False
-        if verb == "WRITE" and len(words) > 1 and _verb(words[1]) in ("ONCE", "TICKET"):
+        if verb == "WRITE" and len(words) > 1 and _verb(words[1]) in ("ONCE", "TICKET", "INMULTI"):
             self._has_identity = self._in_multi
         elif self._tickets and not self._has_identity and (clauses := _plain_clauses(words)):
             self._has_identity = self._in_multi
-            return "WRITE", "TICKET", self._tickets.popleft(), *clauses
+            return "WRITE", *["INMULTI"] * self._in_multi, "TICKET", self._tickets.popleft(), *clauses
         elif self._tickets and _is_order(words):
             return *words, "TICKET", self._tickets.popleft()
         return words

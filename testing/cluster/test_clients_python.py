@@ -127,7 +127,8 @@ def test_a_failed_guard_fails_a_whole_stock_transaction(lab):
     stock.execute_command("PATIENCE", 10_000_000)
 
     def begin(*clauses):
-        return stock.pipeline().execute_command("WRITE", "TICKET", stock.execute_command("TICKET"), *clauses)
+        ticket = stock.execute_command("TICKET")
+        return stock.pipeline().execute_command("WRITE", "INMULTI", "TICKET", ticket, *clauses)
 
     number, same = begin("PUT", "a", 1).execute_command("PUT", "b", 2).execute()
     with pytest.raises(redis.ResponseError, match="GUARD 1 exists"):

@@ -5,7 +5,7 @@ import pytest
 import redis
 
 from harness import eventually
-from resp_client import ReplyError, encode, int64, ticketed
+from resp_client import ReplyError, as_part, encode, int64, ticketed
 
 
 def refusal(client, *words):
@@ -153,7 +153,7 @@ def test_redis_py_with_its_default_transactions(lab):
         def transaction(*commands):
             pipeline = client.pipeline()
             for command in commands:
-                pipeline.execute_command(*command)
+                pipeline.execute_command(*as_part(command))
             return pipeline.execute()
 
         number, same = transaction(ticketed(client, "PUT", "a", 1), ("PUT", "b", 2))

@@ -30,14 +30,14 @@ def test_each_is_one_clause_in_a_transaction_and_in_its_receipt(lab):
     client = lab.client()
     client.declare("a INT", "b INT", "c INT")
     client.call("WRITE", "PUTINT", "a", 5, "PUTINT", "b", 6)
-    once = f"WRITE ONCE desk 1 CLAIM {client.claim_of('desk')}"
-    for command in ["MULTI", f"{once} ATMOSTKEY a 0 b 0", "WRITE ATLEASTKEY b 0 a 0 ABSENT a"]:
+    once = f"ONCE desk 1 CLAIM {client.claim_of('desk')}"
+    for command in ["MULTI", f"WRITE INMULTI {once} ATMOSTKEY a 0 b 0", "WRITE ATLEASTKEY b 0 a 0 ABSENT a"]:
         client.call(*command.split())
     for command in ["EXEC", "RECEIPT desk 1"]:
         with pytest.raises(ReplyError, match="GUARD 3 exists"):
             client.call(*command.split())
     with pytest.raises(ReplyError, match="different write"):
-        client.call(*f"{once} ATMOSTKEY a 0 c 0 ATLEASTKEY b 0 a 0 ABSENT a".split())
+        client.call(*f"WRITE {once} ATMOSTKEY a 0 c 0 ATLEASTKEY b 0 a 0 ABSENT a".split())
 
 
 def test_python_keeps_a_number_between_two_stored_bounds(lab):

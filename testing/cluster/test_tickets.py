@@ -10,7 +10,7 @@ import redis
 
 from harness import eventually
 from relay import Relay
-from resp_client import Client, ReplyError, ticketed
+from resp_client import Client, ReplyError, as_part, ticketed
 
 RAISE = ("PUT", "limit", "raised")
 
@@ -66,7 +66,7 @@ def pipelined(stock, write):
 
 
 def in_multi(stock, write):
-    return stock.pipeline().execute_command("PUT", "other", "v").execute_command(*write).execute()
+    return stock.pipeline().execute_command("PUT", "other", "v").execute_command(*as_part(write)).execute()
 
 
 def limit(lab):
@@ -89,6 +89,25 @@ def test_a_stock_client_that_resends_does_not_undo_a_later_write(lab, proxy, sen
         send(stock, ticketed(stock, *RAISE))
     assert seen == [b"raised"] and limit(lab) == b"lowered"
     assert send(stock, ticketed(stock, *RAISE)) and limit(lab) == b"raised"
+
+
+@pytest.mark.parametrize("mark", [as_part, tuple])
+def test_a_transaction_that_works_is_not_applied_in_part_after_a_lost_connection(lab, mark):
+    client = lab.client()
+    client.declare("exposure INT")
+    client.call("PUTINT", "exposure", 0)
+
+    def parts():
+        add = "WRITE", "TICKET", client.call("TICKET"), "ADD", "exposure", "value", 60
+        return [mark(add), ("WRITE", "ATMOST", "exposure", "value", 100), ("EXEC",)]
+
+    reply = client.pipeline([("MULTI",), *parts()])[-1]
+    if mark is tuple:
+        assert "must start WRITE INMULTI" in str(reply)
+    else:
+        add, _, end = lab.client().pipeline(parts())  # The lost connection has taken MULTI with it.
+        assert (add.code, end.code) == ("UNKNOWN", "UNKNOWN")
+    assert client.call("READINT", "exposure", "value")[1] == (0 if mark is tuple else 60)
 
 
 def test_an_exec_that_is_resent_alone_is_in_doubt(lab, proxy):

@@ -149,7 +149,10 @@ void Writer::send(Connection& connection, Request& request) {
     request.follows_tickets = tickets_.size() % kTicketsAtOnce == 0;
     if (request.follows_tickets) connection.queue({"TICKET", std::to_string(kTicketsAtOnce)});
   }
-  if (request.as_multi) connection.queue({"MULTI"});
+  if (request.as_multi) {
+    connection.queue({"MULTI"});
+    command.insert(command.begin() + 1, "INMULTI");
+  }
   for (const Clause& clause : write.clauses) {
     if (request.as_multi && &clause == &write.clauses.back())
       connection.queue(std::exchange(command, {"WRITE"}));

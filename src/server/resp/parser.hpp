@@ -13,7 +13,7 @@ namespace tidecast::resp {
 
 // The largest write, with its verbs, numbers and framing.
 constexpr std::size_t kMaxRequestBytes = kMaxWriteBytes + 128 * kMaxClauses;
-constexpr std::size_t kMaxRequestWords = 4 + 5 * kMaxClauses;  // With a sum, and WRITE TICKET ticket.
+constexpr std::size_t kMaxRequestWords = 5 + 5 * kMaxClauses;  // With a sum, and WRITE INMULTI TICKET ticket.
 constexpr std::size_t kMaxInlineBytes = 64 * 1024;
 
 // What is left of an oversized request. It is passed over as it arrives, and never stored.

@@ -40,13 +40,13 @@ inline std::string with_tickets(std::string_view bytes, TicketRoll& roll) {
                           (starts({"PUTFIELDS", "PATCHFIELDS"}) && words.size() >= 5);
     if (has_verb) words = words.subspan(1);
     has_once |= in_multi && starts({"ONCE"});
-    if (!is_write || has_once || starts({"ONCE", "TICKET"})) {
+    if (!is_write || has_once || starts({"ONCE", "TICKET", "INMULTI"})) {
       all += sent;
       continue;
     }
     tickets.issue(1, [&](std::string_view ticket) {
-      all += fmt::format("*{}\r\n$5\r\nWRITE\r\n$6\r\nTICKET\r\n${}\r\n{}\r\n", words.size() + 3,
-                         ticket.size(), ticket);
+      all += fmt::format("*{}\r\n$5\r\nWRITE\r\n{}$6\r\nTICKET\r\n${}\r\n{}\r\n", words.size() + 3 + in_multi,
+                         in_multi ? "$7\r\nINMULTI\r\n" : "", ticket.size(), ticket);
     });
     for (const std::string_view word : words) all += fmt::format("${}\r\n{}\r\n", word.size(), word);
   }

@@ -97,13 +97,14 @@ TEST_F(Ticketed, EveryRefusalSpendsTheTicketSoThatNoLateCopyBeliesIt) {
 }
 
 TEST_F(Ticketed, ACopyOfATransactionIsInDoubtAndNotAborted) {
-  const std::string start = write();
-  bare().expect("MULTI\nPUT a 1\n" + start + " PUT b 2\nPUT c 3\n" + write() + " PUT d 4\nEXEC\n",
+  const auto part = [&] { return write().insert(sizeof "WRITE", "INMULTI "); };
+  const std::string start = part();
+  bare().expect("MULTI\nPUT a 1\n" + start + " PUT b 2\nPUT c 3\n" + part() + " PUT d 4\nEXEC\n",
                 "+OK\r\n" + repeated("+QUEUED\r\n", 4) + "*4\r\n" + repeated(":1\r\n", 4));
   const TestClient client = bare();
   client.expect("MULTI\nPUT a 1\n", "+OK\r\n+QUEUED\r\n");
   for (const std::string& sent :
-       {start + " PUT b 2\n", std::string("WRITE FLY\n"), write() + " PUT d 4\n", std::string("EXEC\n")})
+       {start + " PUT b 2\n", std::string("WRITE FLY\n"), part() + " PUT d 4\n", std::string("EXEC\n")})
     EXPECT_THAT(client.ask(sent), StartsWith(kUnknown));
   client.expect(write() + " PUT k w\n", ":2\r\n");
 }

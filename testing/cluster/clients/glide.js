@@ -16,12 +16,13 @@ const client = await GlideClient.createClient({
 });
 await client.customCommand(["PATIENCE", "30000000"]);
 const write = async (...clauses) => ["WRITE", "TICKET", await client.customCommand(["TICKET"]), ...clauses];
+const part = async (...clauses) => ["WRITE", "INMULTI", ...(await write(...clauses)).slice(1)];
 
 const first = await client.customCommand(await write("PUT", "a", "é\r\n"));
 assert.deepEqual(await client.customCommand(["READ", "a", "none"]), [first, "é\r\n", null]);
-const both = new Batch(true).customCommand(await write("PUT", "a", "1")).customCommand(["PUT", "b", "2"]);
+const both = new Batch(true).customCommand(await part("PUT", "a", "1")).customCommand(["PUT", "b", "2"]);
 assert.deepEqual(await client.exec(both, true), [first + 1, first + 1]);
-const guarded = new Batch(true).customCommand(await write("PUT", "a", "lost")).customCommand(["WRITE", "ABSENT", "b"]);
+const guarded = new Batch(true).customCommand(await part("PUT", "a", "lost")).customCommand(["WRITE", "ABSENT", "b"]);
 await assert.rejects(client.exec(guarded, true), /GUARD/);
 assert.deepEqual(await client.customCommand(["READ", "a", "b"]), [first + 1, "1", "2"]);
 

@@ -37,7 +37,7 @@ assert.equal(copies, 4);
 await assert.rejects(client.call("WRITE", "TICKET", await client.call("TICKET"), ...fill), /^ReplyError: UNKNOWN/);
 assert.deepEqual(await direct.call("READINT", "doomed", 0), [written + 1, 500]);
 const ticket = await client.call("TICKET");
-await assert.rejects(client.multi().call("WRITE", "TICKET", ticket, "PUT", "other", "v").call("WRITE", ...fill).exec(), /UNKNOWN/);
+await assert.rejects(client.multi().call("WRITE", "INMULTI", "TICKET", ticket, "PUT", "other", "v").call("WRITE", ...fill).exec(), /UNKNOWN/);
 assert.deepEqual(await direct.call("READINTAFTER", written + 2, "doomed", 0), [written + 2, 750]);
 assert.equal(copies, 8);
 console.log("ok");

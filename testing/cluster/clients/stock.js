@@ -30,6 +30,7 @@ const [primary, replica] = await Promise.all(ports.map((port) => libraries[libra
 await replica.call(["PATIENCE", "30000000"]);
 const read = (after, ...keys) => replica.call(["READAFTER", String(after), ...keys]);
 const write = async (node, ...clauses) => ["WRITE", "TICKET", await node.call(["TICKET"]), ...clauses];
+const part = async (...words) => ["WRITE", "INMULTI", ...(await write(...words)).slice(1)];
 
 await assert.rejects(primary.call(["PUT", "a", "plain"]), /ONCE or a ticket/);
 const first = await primary.call(await write(primary, "PUT", "a", "é\r\n"));
@@ -38,9 +39,9 @@ await assert.rejects(primary.call(["GET", "a"]), /READ/);
 await assert.rejects(replica.call(await write(replica, "PUT", "a", "2")), /NOTPRIMARY/);
 
 const both = first + 1;
-assert.deepEqual(await primary.multi([await write(primary, "PUT", "a", "1"), ["PUT", "b", "2"]]), [both, both]);
-await assert.rejects(primary.multi([await write(primary, "PUT", "a", "lost"), ["WRITE", "ABSENT", "b"]]), /GUARD 1 exists/);
-await assert.rejects(primary.multi([await write(primary, "PUT", "a", "lost"), ["PUT", "b"]]));
+assert.deepEqual(await primary.multi([await part(primary, "PUT", "a", "1"), ["PUT", "b", "2"]]), [both, both]);
+await assert.rejects(primary.multi([await part(primary, "PUT", "a", "lost"), ["WRITE", "ABSENT", "b"]]), /GUARD 1 exists/);
+await assert.rejects(primary.multi([await part(primary, "PUT", "a", "lost"), ["PUT", "b"]]));
 assert.deepEqual(await read(both, "a", "b"), [both, "1", "2"]);
 assert.deepEqual(await replica.multi([["READ", "a"], ["READ", "b"]]), [[both, "1"], [both, "2"]]);
 
