@@ -13,7 +13,8 @@ import pytest
 from resp_client import Client, ReplyError
 
 TIDECAST = Path(os.environ.get("TIDECAST", Path(__file__).parents[2] / "build" / "tidecast")).resolve()
-PYTHON_LIBRARY = TIDECAST.parent / "clients/python"
+# Python cannot load a module that was built with a sanitizer, so those builds borrow another's.
+PYTHON_LIBRARY = Path(os.environ.get("TIDECAST_PYTHON", TIDECAST.parent / "clients/python"))
 sys.path.insert(0, str(PYTHON_LIBRARY))
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 

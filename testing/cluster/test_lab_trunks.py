@@ -57,6 +57,8 @@ class Machine:
         return all(node["serving"] for node in self.lab.status()["nodes"])
 
     def call(self, node, *words):
+        if words[0] == "PUT":
+            words = "WRITE", "TICKET", *self.call(node, "TICKET"), *words
         return self.run("redis-cli", "-p", self.lab.node(node)["port"], *words).split()
 
 

@@ -63,6 +63,7 @@ def test_a_waiting_reader_sees_a_halt_and_the_loss_of_its_node(lab):
 
 def test_every_write_comes_once_and_whole_through_a_fail_over_and_a_power_cut(start_lab):
     lab = start_lab(5)
+    lab.converge(lab.client().call("LAYOUT", "count", "INT"))  # Or the load's own would come first.
     client = connect(lab)
     with client.follow() as values, client.changes("count") as changes, client.mirror("key") as mirror:
         with Load(Cluster(lab), rate=1000) as load:

@@ -153,6 +153,7 @@ const Reply* Connection::take_parsed() {
     // These come with no sum.
     if (reply_.is_farewell() || (reply_.is_error() && reply_.text == kDamagedRequest))
       channel_.lost(reply_.text);
+    if (reply_.is_error() && reply_.text.starts_with("ERR this port speaks only TLS")) reject_error(reply_);
     if (reply_.is_error() && reply_.text.starts_with("ERR unknown command") && reply_.word(3).find('#') == 1)
       fail("{} is not a node of Tidecast 0.9.0 or later", server());
 
