@@ -55,8 +55,8 @@ A stand-in's agreement proves nothing, so every group has one real replica. It c
 **That replica follows live.** Replaying the log afterwards would give its four cores to the primary, but a minute's log is over 30 GB, on top of two checkpoints, and a replica that is so far behind is given a snapshot, which checks no log.
 The cost is that a slow replica slows the primary, so the report's `limit` must be read.
 
-**A real primary feeds `one-replica`.** The plan was a sender that replays a recorded stream with marks and stamps. It was not built: a follower on two cores is slower than today's primary, and the benchmark can check a read's number only for writes that it saw acknowledged.
-If the follower overtakes the primary, this group gives only a lower bound. The least of the three rates is still right then, but the follower's own needs that sender.
+**A real primary feeds `one-replica`.** The plan was a sender that replays a recorded stream with marks and stamps. It was not built, since the benchmark can check a read's number only for writes that it saw acknowledged, and a minute's stream is over 30 GB.
+A follower on two cores was expected to be well below today's primary, but the two are close: one applier takes 550 to 580 ns a write. So this group gives only a lower bound. The least of the three rates is still right, but the follower's own needs that sender.
 
 **The crowd of `receivers` still shares cores**, about three stand-ins and their switch thread to each. So its figure is a bound that the lab sets, and real machines should do better.
 
@@ -66,3 +66,33 @@ A wrong guess: a killed primary was expected to lead its stand-ins again after a
 
 Each run must load its keys again, since the checks start from known values, so a run on 30 million keys takes minutes. A flood of ten seconds gives the ceiling. The first offer is 90% of it, each miss takes 30% off until a rate holds, and then the gap is halved.
 Refusals also come from the host's stalls, so a lower rate can miss where a higher one would have held. The search does not try again, and so errs low.
+
+## The first runs
+
+All are single runs among stand-ins, on a 32-core EPYC of family 25, and no answer was wrong. Rates are millions of writes a second.
+
+**The first layout was wrong.** It gave the real replica the last cores, and on such machines core 31 takes the disk's interrupts. Its reader also shared a core with the checkpoints. The host was busy too, so the gain of mending these is not known by itself.
+
+| First layout | Keys | Seconds | Offered | Answered | Refused | Withheld |
+|---|---|---|---|---|---|---|
+| `one-primary` | 1 million | 4 | 8, 1.43, 1.00 | 1.59, 1.42, 1.00 | 27, 19, 6.5% | 5% |
+| | 30 million | 10, 60 | 8, 1.36 | 1.51, 1.17 | 23, 5.2% | 4.8, 1.5% |
+| `one-replica` | 1 million | 4 | 8, 1.37, 0.96 | 1.52, 1.04, 0.96 | 86, 65, 24% | 6 to 14% |
+| `receivers` | 1 million | 4 | 8, 0.35, 0.24 | 0.39, 0.28, 0.24 | 24, 27, 0.8% | 5.6, 10, 0.1% |
+
+Commit 0535e2b moved the replica to core 1, and gave two writers' cores to the reader and the switch. These runs had 30 million keys.
+
+| Group | Offered | Answered | Refused | Withheld | Waited for a checkpoint | Busiest stages, in ns a write |
+|---|---|---|---|---|---|---|
+| `one-primary` | 8, for 10 s | 1.91 | 2.3% | 2.2% | 5% | Sequencer 486 (93%), node 460 (88%), four client threads 1,840 (88%) |
+| | 1.72 | 1.23 | 1.1% | 1.2% | 38% | Node 553 (68%) |
+| `one-replica` | 0.99 | 0.99 | 5.5% | 0.16% | 9% | The applier 546 (54%) |
+| | 0.69 | 0.69 | 0.029% | 0.01% | 0 | The applier 735 (51%) |
+
+Only the last held. A time limit stopped `one-primary` during its next offer, 1.20, and stopped `receivers` at 330 s, before its one run at 0.20 had ended. Whether that was still loading is not known. A run of the other groups takes 145 to 190 s.
+
+What these leave open:
+
+- **Over a minute, checkpoints are the first limit**, which runs of 3 s could not show. The report gives the longest wait of any voter. It should be the primary's, since the others' tables are empty. Whether the disk or the two background cores are too slow was not found.
+- At 0.99 the replica was over a second behind at p99, though its applier was only half busy. The burst after the primary's wait for a checkpoint is the likely cause.
+- Four client threads fill at about 2.2 million. `trading` has at most eight connections, so five to seven threads would be no better, and eight do not fit beside a live replica. Three million needs cheaper requests, or a replica that replays afterwards.
