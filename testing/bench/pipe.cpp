@@ -12,8 +12,12 @@ constexpr std::size_t kReceiveBytes = 128 * 1024;
 client::Channel connect(Server server, Duration timeout) {
   server.access.has_sums = false;
   client::Connection connection(server.name, server.access, timeout);
-  connection.queue({"CLIENT", "RAW"});
-  connection.receive();  // Valkey refuses it, and gives nothing but stored bytes.
+  try {
+    connection.call({"CLIENT", "RAW"});
+  } catch (const client::Rejected& refusal) {
+    // Valkey says that, and gives nothing but stored bytes.
+    if (!std::string_view(refusal.what()).starts_with("ERR unknown subcommand")) throw;
+  }
   return std::move(connection).release();
 }
 

@@ -110,6 +110,7 @@ class Trial {
     std::vector<std::string> keys;
     for (int key = 0; key <= 256; ++key) keys.push_back("account:" + std::to_string(key));
     std::vector<Field> wanted;
+    wanted.reserve(keys.size());
     for (const std::string& key : keys) wanted.push_back({key, "limit"});
     with_each([&](auto& source) {
       CHECK(served([&] { return source.read_fields(std::span(wanted).first(256)); }).fields[7].integer() ==
