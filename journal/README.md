@@ -159,6 +159,8 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
 | [tracing-stalls.md](tracing-stalls.md) | What stalls a node's thread long enough to cause an election? |
 | [flaky-tests.md](flaky-tests.md) | Why did tests fail once in many runs, and which of those were real faults? |
+| [faster-tests.md](faster-tests.md) | Where does the time of `scripts/test` go, and what shortened it? |
+| [cost-of-the-last-losses.md](cost-of-the-last-losses.md) | What do layouts, tickets and sector stamps cost a cluster together? |
 | [instruction-budget.md](instruction-budget.md) | How does a test notice that a stage has become slower, on any machine? |
 | [lab-limits.md](lab-limits.md) | How does the lab keep its disk and switch from hiding a gain? |
 | [refusals-under-load.md](refusals-under-load.md) | What refuses reads at a high rate, and how soon can the pace end it? |

@@ -1,0 +1,38 @@
+# A shorter run of the tests
+
+## The problem
+
+`scripts/test` took 40 to 46 minutes on 32 cores, and failed by chance in three runs of eight. It built and linted first, and then ran the labs, which mostly wait. The aim was 20 minutes.
+
+## Where its time goes
+
+These are from one virtual machine whose host withheld 15 to 40% of its time, so they are high.
+
+| Stage | Processor minutes | Note |
+|---|---|---|
+| The plain build | 88 | With an empty cache. Each sanitizer's build has as many files. |
+| The fuzzers, with their build | 24 | |
+| The models | 50 | The longest search is one thread. |
+| The main labs | 68 | They took 20 minutes beside the builds. |
+| clang-tidy | Not measured whole | The analyzer took 91 of a test file's 99 s, and 13 of another file's 19. |
+
+## What changed
+
+| Change | Gain |
+|---|---|
+| No analyzer on tests and on `testing/` | Nine tenths of a test file's lint |
+| `ccache`, with paths relative to the checkout | A checkout that compiles what another has costs only its links. It gains nothing on a new machine. |
+| spdlog as a shared library, and out of the server's headers | It was compiled into every file of `resp` and `node`, of which one of 142 lines took 23 s. The thread sanitizer still needs it compiled in. The gain was not timed alone. |
+| The lab tests take the client library from the main build | Each of 11 workers built it. Three tests still do, since that build is their subject. |
+| Lint, models, fuzzers, sanitizers' builds and the simulator run beside the labs, in the scheduler's idle class | They use the cores that labs leave. A lab's thread takes a core from them at once. |
+| Tests that judge speed are `scripts/test timed` | The narrow links, two tests of lag and the strict demo no longer need the machine to themselves. A test that the bounds on lag are true stays required. |
+
+## Tried and left
+
+- **Precompiled headers** saved 13 to 53% on the five sampled files that are no tests, and under a fifth on the two largest. They hide missing includes, and gain nothing once `ccache` is warm.
+- **One Clang build for the address sanitizer and the fuzzers** would save the fuzzers' build. But their counters would slow the labs, which have timers.
+- **The analyzer only on what changed** was not built, since a run does not know what it should compare with.
+
+## What is left
+
+With an empty cache, three whole builds and the lint are most of the work, and that run has not been timed on quiet cores.
