@@ -113,8 +113,9 @@ class Trial {
     wanted.reserve(keys.size());
     for (const std::string& key : keys) wanted.push_back({key, "limit"});
     with_each([&](auto& source) {
-      CHECK(served([&] { return source.read_fields(std::span(wanted).first(256)); }).fields[7].integer() ==
-            1256);
+      CHECK(served([&] { return source.read_fields_after(last_, std::span(wanted).first(256)); })
+                .fields[7]
+                .integer() == 1256);
       CHECK(served([&] { return source.read_fields(wanted); }).refusal == Refusal::invalid);
     });
   }
