@@ -14,7 +14,8 @@ These are from one virtual machine whose host withheld 15 to 40% of its time, so
 | The fuzzers, with their build | 24 | |
 | The models | 50 | The longest search is one thread. |
 | The main labs | 68 | They took 20 minutes beside the builds. |
-| clang-tidy | Not measured whole | The analyzer took 91 of a test file's 99 s, and 13 of another file's 19. |
+| The simulator | 15 | Under the thread sanitizer, one of its eight parts takes over 10 by itself. |
+| clang-tidy | 173 | The analyzer took 91 of a test file's 99 s, and 13 of another file's 19. |
 
 ## What changed
 
@@ -35,4 +36,5 @@ These are from one virtual machine whose host withheld 15 to 40% of its time, so
 
 ## What is left
 
-With an empty cache, three whole builds and the lint are most of the work, and that run has not been timed on quiet cores.
+The aim is not met. With a warm cache, the plain unit tests and the main labs took 20 minutes, before the sanitizers' tests had begun. No whole run has been timed on quiet cores.
+The next steps are to split the simulator's longest runs, to lint only what has changed, and to run the sanitizers' tests beside the labs. With an empty cache, three whole builds come on top.
