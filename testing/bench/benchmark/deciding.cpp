@@ -1,5 +1,5 @@
 // Times deciding on each count of threads, in turns. It needs a core for each, and one more.
-// usage: deciding_benchmark [MIX [BATCH]]
+// usage: deciding_benchmark [MIX [BATCH [KEYS [THREADS...]]]]
 #include <fmt/format.h>
 
 #include "base/numbers.hpp"
@@ -29,11 +29,17 @@ class Primary {
     team_.set_on_duty(true);
     for (std::size_t run = 0; run < kRunsPerSlice; ++run) {
       draft();
-      watch_.time([&] { decide(); });
+      watch_.time([&] { decide(SIZE_MAX); });
     }
+    lone_watch_.next_slice();
+    draft();
+    lone_watch_.time([&] { decide(1); });
     team_.set_on_duty(false);
   }
   double ns_each() { return watch_.ns_each(kRunsPerSlice * batches_.size() * batch_writes_); }
+  // From push() to front(), with nothing else in the queue.
+  double lone_batch_ns() { return lone_watch_.ns_each(batches_.size()); }
+  std::size_t threads() const { return team_.size(); }
   std::uint64_t hash() const { return node_.table().hash(); }
 
  private:
@@ -49,9 +55,11 @@ class Primary {
     }
   }
 
-  void decide() {
+  void decide(std::size_t depth) {
     for (std::size_t pushed = 0, logged = 0; logged < batches_.size();) {
-      for (; pushed < batches_.size() && node_.queue.has_room(batches_[pushed].requests); ++pushed)
+      for (; pushed < batches_.size() && pushed - logged < depth &&
+             node_.queue.has_room(batches_[pushed].requests);
+           ++pushed)
         node_.queue.push(batches_[pushed].to_decide(), batches_[pushed].outcomes);
       for (; node_.queue.front(); ++logged) node_.log_next(batch_writes_);
       _mm_pause();
@@ -64,23 +72,23 @@ class Primary {
   std::array<writes::Origin, kMaxLanes> origins_;
   std::vector<writes::Batch> batches_;
   std::size_t drafted_ = 0;
-  Stopwatch watch_;
+  Stopwatch watch_, lone_watch_;
   Doorbell bell_;
   Team team_;
 };
 
-void run(const Plan& plan, std::size_t batch_writes) {
+void run(const Plan& plan, std::size_t batch_writes, std::span<const std::uint32_t> counts) {
   const std::vector<int> cores = allowed_cores();
   std::deque<Primary> primaries;
-  for (const std::size_t threads : {1, 2, 3, 4, 6})
+  for (const std::size_t threads : counts)
     if (threads < cores.size()) primaries.emplace_back(plan, batch_writes, std::span(cores).last(threads));
   place_thread("node", std::span(cores).first(1));
   for (std::size_t slice = 0; slice < kSlices; ++slice)
     std::ranges::for_each(primaries, &Primary::time_slice);
-  fmt::print("ns a write on 1, 2, 3, 4 and 6 threads:");
+  fmt::print("threads: ns a write (ns for a lone batch)");
   for (Primary& primary : primaries) {
     require(primary.hash() == primaries.front().hash(), "every count of threads leaves the same state");
-    fmt::print(" {:.0f}", primary.ns_each());
+    fmt::print("  {}: {:.0f} ({:.0f})", primary.threads(), primary.ns_each(), primary.lone_batch_ns());
   }
   fmt::print("\n");
 }
@@ -91,10 +99,15 @@ void run(const Plan& plan, std::size_t batch_writes) {
 int main(int argc, char** argv) {
   using namespace tidecast;
   const auto* mix = std::ranges::find(bench::kCases, argc > 1 ? argv[1] : "trading", &bench::Case::name);
-  const std::uint32_t batch = argc > 2 ? parse_whole<std::uint32_t>(argv[2]).value_or(0) : 24;
-  if (mix == bench::kCases.end() || batch == 0 || batch > 256) {
-    fmt::print(stderr, "usage: deciding_benchmark [MIX [BATCH]], with a batch of 1 to 256\n");
+  std::vector<std::uint32_t> numbers{24, bench::Shape{}.keys, 1, 2, 3, 4, 6};
+  if (argc > 4) numbers.resize(argc - 2);
+  for (int at = 2; at < argc; ++at) numbers[at - 2] = parse_whole<std::uint32_t>(argv[at]).value_or(0);
+  if (mix == bench::kCases.end() || std::ranges::count(numbers, 0) != 0 || numbers[0] > 256) {
+    fmt::print(stderr,
+               "usage: deciding_benchmark [MIX [BATCH [KEYS [THREADS...]]]], with a batch of 1 to 256\n");
     return 2;
   }
-  bench::run(bench::Plan(mix->shape), batch);
+  bench::Shape shape = mix->shape;
+  shape.keys = numbers[1];
+  bench::run(bench::Plan(shape), numbers[0], std::span(numbers).subspan(2));
 }
