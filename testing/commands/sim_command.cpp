@@ -46,6 +46,7 @@ void print_load(std::uint64_t seed, NodeId replicas) {
   print("private loss, 1%", cluster.lose_at_each_replica(0.01, kPhase));
   print("burst to all", cluster.lose_a_burst(fault::everyone(), kPhase / 2));
   print("burst to plain replicas", cluster.lose_a_burst(~fault::voters(), kPhase / 2));
+  print("primary stalls for 3 ms", cluster.stall_primary(3ms, kPhase / 2));
   print("primary falls silent", cluster.fail_over(&sim::Cluster::kill, kPhase));
   print("primary's process dies", cluster.fail_over(&sim::Cluster::crash, kPhase));
   // Slow replicas make an overload quicker to simulate.

@@ -63,6 +63,11 @@ Load LoadedCluster::fail_over(void (Cluster::*end)(Machine&, Duration), Duration
   return run(length);
 }
 
+Load LoadedCluster::stall_primary(Duration stall, Duration length) {
+  trial_.cluster.primary()->pause_until(world_.now() + stall);
+  return run(length);
+}
+
 Load LoadedCluster::restart_replicas() {
   for (NodeId node = kVoters; node < scenario_.nodes; node++)
     trial_.cluster.kill(trial_.cluster.machines[node], {});

@@ -36,6 +36,7 @@ class LoadedCluster {
   void write_at(double bytes_per_second);
   // `end` is Cluster::kill, or Cluster::crash.
   Load fail_over(void (Cluster::*end)(Machine&, Duration), Duration length);
+  Load stall_primary(Duration stall, Duration length);
   // All plain replicas start again, and need snapshots. It lasts until all serve.
   Load restart_replicas();
   // Comes last. The usual clients take over from the steady writer, for Trial::settle().

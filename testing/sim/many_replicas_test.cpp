@@ -66,6 +66,16 @@ TEST_F(ManyReplicas, SlowTheWritersToWhatTheSlowestOfThemTakes) {
   EXPECT_GT(slower.written, 0.7 * 7e6);
 }
 
+// A ping that waited out the stall gives a bound that is soon too old, so the next must not wait its turn.
+TEST(StalledPrimary, CausesNoSecondRefusal) {
+  constexpr Duration kStall = 3ms;
+  LoadedCluster cluster(test_seed(), 64);
+  cluster.start();
+  cluster.run(30ms);
+  for (int stall = 0; stall < 8; stall++)
+    EXPECT_LT(cluster.stall_primary(kStall, 31ms).all_serve / 1us, (kStall + 1ms) / 1us) << stall;
+}
+
 // The usual clients' guards, names and reads, which the steady writer lacks.
 TEST(ManyReplicasWithClients, SettleAfterLossBurstsAndAFailOver) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
