@@ -17,6 +17,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [links.md](links.md) | What is the cheapest way to send a frame, and which kernel traps lie on the way? |
 | [xdp-or-packet.md](xdp-or-packet.md) | Which kind of socket should be the default? |
 | [voters-key.md](voters-key.md) | How is a plain replica's host kept from passing for a voter? |
+| [wide-cipher.md](wide-cipher.md) | Which library and mode seal frames fastest on every processor? |
 | [bounded-keys.md](bounded-keys.md) | How does a sender change its AES-GCM key with no message and no pause? |
 | [two-networks.md](two-networks.md) | How does a node lose one of two networks without refusing a read? |
 | [repair-suppression.md](repair-suppression.md) | How are lost frames repaired without a storm of requests? **Superseded in part:** Scouts, and the thresholds and budget for broadcasts, are removed. |

@@ -23,13 +23,13 @@ bool run(Bytes input) {
     if (!header) continue;
     Buffer sealed(frame::frame_size(header->sender, body.size()));
     store_at(sealed.data(), *header);
-    const auto cipher = [&](const frame::Secret& key) {
-      return frame::Cipher(frame::derive(key, "frame", bytes_of(header->incarnation)));
+    const auto secret = [&](const frame::Secret& key) {
+      return frame::derive(key, "frame", bytes_of(header->incarnation));
     };
-    cipher(frame::replica_key(kKey))
-        .seal(header->counter, bytes_of(*header), {body}, &sealed[sizeof(Header)]);
+    frame::Cipher(secret(frame::replica_key(kKey)))
+        .seal(header->counter, bytes_of(*header), {}, body, &sealed[sizeof(Header)]);
     if (const std::size_t end = sealed.size() - frame::kTagBytes; header->sender < kVoters)
-      cipher(kKey).tag(header->counter, {Bytes(sealed).first(end)}, &sealed[end]);
+      frame::Tagger(secret(kKey)).tag(header->counter, {Bytes(sealed).first(end)}, &sealed[end]);
     if (const auto message = receiver.open(sealed)) {
       require(std::ranges::equal(message->body, body), "a body comes out as it went in");
       require(!receiver.open(sealed), "a frame opens only once");

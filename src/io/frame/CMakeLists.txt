@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-tidecast_layer(frame USES base LIBS IPSec_MB OpenSSL::Crypto)
+tidecast_layer(frame USES base LIBS gcrypt IPSec_MB OpenSSL::Crypto)

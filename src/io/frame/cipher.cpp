@@ -1,10 +1,12 @@
 #include "frame/cipher.hpp"
 
+#include <gcrypt.h>
 #include <openssl/crypto.h>
 
 #include <limits>
 
 #include "base/error.hpp"
+#include "base/numbers.hpp"
 #include "frame/header.hpp"
 
 #define LINUX  // Without it the library's header does not align its key schedule.
@@ -30,7 +32,7 @@ const IMB_MGR* routines() {
 const std::uint8_t* octets(const std::byte* bytes) { return reinterpret_cast<const std::uint8_t*>(bytes); }
 std::uint8_t* octets(std::byte* bytes) { return reinterpret_cast<std::uint8_t*>(bytes); }
 
-constexpr std::size_t kVectorBytes = 12;  // What GCM reads of one.
+constexpr std::size_t kVectorBytes = 12;  // What either mode reads of one.
 
 std::array<std::byte, 16> initial_vector(std::uint64_t nonce) {
   std::array<std::byte, 16> vector{};
@@ -38,41 +40,24 @@ std::array<std::byte, 16> initial_vector(std::uint64_t nonce) {
   return vector;
 }
 
-// AES-256-GCM under one key.
+// AES-256-GCM under one key, by the library whose carry-less multiplication is the widest.
 class Gcm {
  public:
   Gcm() = default;
-  explicit Gcm(Bytes key) { IMB_AES256_GCM_PRE(routines_, key.data(), &schedule_); }
   Gcm(const Gcm&) = default;
   Gcm& operator=(const Gcm&) = default;
   ~Gcm() { OPENSSL_cleanse(&schedule_, sizeof schedule_); }
 
-  void seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out) const {
-    const auto vector = initial_vector(nonce);
-    gcm_context_data context;
-    IMB_AES256_GCM_INIT(routines_, &schedule_, &context, octets(vector.data()), octets(clear.data()),
-                        clear.size());
-    for (const Bytes part : parts) {
-      if (part.empty()) continue;
-      IMB_AES256_GCM_ENC_UPDATE(routines_, &schedule_, &context, octets(out), octets(part.data()),
-                                part.size());
-      out += part.size();
-    }
-    IMB_AES256_GCM_ENC_FINALIZE(routines_, &schedule_, &context, octets(out), kTagBytes);
-  }
+  void set_key(const Secret& key) { IMB_AES256_GCM_PRE(routines_, key.data(), &schedule_); }
 
-  bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) const {
-    if (sealed.size() < kTagBytes) return false;
-    const std::size_t size = sealed.size() - kTagBytes;
-    // The library would return without computing a tag.
-    require(out != nullptr || size == 0, "a body is opened into a buffer");
+  Secret key_stream(std::uint64_t nonce) const {
     const auto vector = initial_vector(nonce);
     gcm_context_data context;
+    Secret stream{};
     std::array<std::byte, kTagBytes> tag{};
-    IMB_AES256_GCM_DEC(routines_, &schedule_, &context, octets(out), octets(sealed.data()), size,
-                       octets(vector.data()), octets(clear.data()), clear.size(), octets(tag.data()),
-                       tag.size());
-    return CRYPTO_memcmp(tag.data(), sealed.data() + size, tag.size()) == 0;
+    IMB_AES256_GCM_ENC(routines_, &schedule_, &context, octets(stream.data()), octets(stream.data()),
+                       stream.size(), octets(vector.data()), nullptr, 0, octets(tag.data()), tag.size());
+    return stream;
   }
 
   void tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, std::byte* out) const {
@@ -89,71 +74,156 @@ class Gcm {
   const IMB_MGR* routines_ = routines();
 };
 
-std::int64_t run_of(std::uint64_t nonce) { return static_cast<std::int64_t>(nonce / Cipher::kNoncesPerKey); }
+void expect_ok(gcry_error_t error) {
+  if (error != 0) [[unlikely]]
+    fail("cannot use AES-OCB: {}", gcry_strerror(error));
+}
 
-}  // namespace
-
-struct Cipher::State {
-  struct Key {
-    Gcm gcm;
-    std::int64_t run = -1;  // Below every run, until it has one.
-  };
-
-  ~State() { OPENSSL_cleanse(secret.data(), secret.size()); }
-
-  Key& newest_for(std::uint64_t nonce) { return newest[nonce >> 63]; }
-
-  // The secret encrypts nothing else, so its key stream serves as keys.
-  [[gnu::noinline]] Key key_for(std::uint64_t nonce) const {
-    static constexpr Secret kZeros{};
-    std::array<std::byte, sizeof(Secret) + kTagBytes> stream{};
-    Gcm(secret).seal(run_of(nonce), {}, {kZeros}, stream.data());
-    Key key{Gcm(Bytes(stream).first(sizeof(Secret))), run_of(nonce)};
-    OPENSSL_cleanse(stream.data(), stream.size());
-    return key;
+// AES-256-OCB under one key, by the library that uses VAES without AVX-512 too.
+class Ocb {
+ public:
+  Ocb() {
+    [[maybe_unused]] static const char* const started = gcry_check_version(nullptr);
+    gcry_cipher_hd_t handle = nullptr;
+    expect_ok(gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_OCB, 0));
+    handle_.reset(handle);
   }
 
-  const Gcm& sealer(std::uint64_t nonce) {
+  void set_key(const Secret& key) { expect_ok(gcry_cipher_setkey(handle_.get(), key.data(), key.size())); }
+
+  void seal(std::uint64_t nonce, Bytes clear, Bytes head, Bytes tail, std::byte* out) {
+    begin(nonce, clear);
+    const auto encrypt = [&](Bytes part) {
+      expect_ok(gcry_cipher_encrypt(handle_.get(), out, part.size(), part.data(), part.size()));
+      out += part.size();
+    };
+    // Only the last call may take part of a block, so the head's end is filled up from the tail.
+    if (head.size() > kShortBytes) {
+      encrypt(head.first(head.size() - head.size() % kBlockBytes));
+      head = head.last(head.size() % kBlockBytes);
+    }
+    const bool is_short = tail.size() <= kShortBytes;
+    const std::size_t taken = is_short ? tail.size() : round_up(head.size(), kBlockBytes) - head.size();
+    const MutableBytes joined(out, head.size() + taken);
+    copy_bytes(head, joined);
+    copy_bytes(tail.first(taken), joined.last(taken));
+    if (!is_short) encrypt(joined);
+    expect_ok(gcry_cipher_final(handle_.get()));
+    encrypt(is_short ? Bytes(joined) : tail.subspan(taken));
+    expect_ok(gcry_cipher_gettag(handle_.get(), out, kTagBytes));
+  }
+
+  bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) {
+    if (sealed.size() < kTagBytes) return false;
+    const std::size_t size = sealed.size() - kTagBytes;
+    require(out != nullptr || size == 0, "a body is opened into a buffer");
+    begin(nonce, clear);
+    expect_ok(gcry_cipher_final(handle_.get()));
+    expect_ok(gcry_cipher_decrypt(handle_.get(), out, size, sealed.data(), size));
+    return gcry_cipher_checktag(handle_.get(), &sealed[size], kTagBytes) == 0;
+  }
+
+ private:
+  static constexpr std::size_t kBlockBytes = 16;
+  static constexpr std::size_t kShortBytes = 512;  // Copying so few costs less than a second call.
+
+  struct Close {
+    void operator()(gcry_cipher_hd_t handle) const { gcry_cipher_close(handle); }
+  };
+
+  void begin(std::uint64_t nonce, Bytes clear) {
+    expect_ok(gcry_cipher_setiv(handle_.get(), initial_vector(nonce).data(), kVectorBytes));
+    expect_ok(gcry_cipher_authenticate(handle_.get(), clear.data(), clear.size()));
+  }
+
+  std::unique_ptr<gcry_cipher_handle, Close> handle_;
+};
+
+// A mode under the key of each run of nonces.
+template <class Mode>
+class RunKeys {
+ public:
+  explicit RunKeys(const Secret& secret) : secret_(secret) {}
+  RunKeys(const RunKeys&) = delete;
+  ~RunKeys() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+
+  Mode& for_making(std::uint64_t nonce) {
     Key& key = newest_for(nonce);
     if (key.run != run_of(nonce)) [[unlikely]]
-      key = key_for(nonce);
-    return key.gcm;
+      make(key, nonce);
+    return key.mode;
   }
 
   bool passes(std::uint64_t nonce, auto check) {
     Key& key = newest_for(nonce);
     if (key.run == run_of(nonce)) [[likely]]
-      return check(key.gcm);
+      return check(key.mode);
 
-    const Key other = key_for(nonce);
-    if (!check(other.gcm)) return false;
-    if (other.run > key.run) key = other;
+    make(other_, nonce);
+    if (!check(other_.mode)) return false;
+    if (other_.run > key.run) std::swap(key, other_);
     return true;
   }
 
-  Secret secret;
-  std::array<Key, 2> newest{};
+ private:
+  struct Key {
+    Mode mode;
+    std::int64_t run = -1;  // Below every run, until it has one.
+  };
+
+  static std::int64_t run_of(std::uint64_t nonce) {
+    return static_cast<std::int64_t>(nonce / Cipher::kNoncesPerKey);
+  }
+  Key& newest_for(std::uint64_t nonce) { return newest_[nonce >> 63]; }
+
+  // The secret encrypts nothing else, so its key stream serves as keys.
+  [[gnu::noinline]] void make(Key& key, std::uint64_t nonce) const {
+    Gcm root;
+    root.set_key(secret_);
+    Secret stream = root.key_stream(run_of(nonce));
+    key.mode.set_key(stream);
+    key.run = run_of(nonce);
+    OPENSSL_cleanse(stream.data(), stream.size());
+  }
+
+  Secret secret_;
+  std::array<Key, 2> newest_;
+  Key other_;
 };
 
-Cipher::Cipher(const Secret& secret) : state_(new State{secret}) {}
+}  // namespace
 
+struct Cipher::State : RunKeys<Ocb> {
+  using RunKeys::RunKeys;
+};
+
+Cipher::Cipher(const Secret& secret) : state_(std::make_unique<State>(secret)) {}
 Cipher::Cipher(Cipher&&) noexcept = default;
 Cipher& Cipher::operator=(Cipher&&) noexcept = default;
 Cipher::~Cipher() = default;
 
-void Cipher::seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out) {
-  state_->sealer(nonce).seal(nonce, clear, parts, out);
+void Cipher::seal(std::uint64_t nonce, Bytes clear, Bytes head, Bytes tail, std::byte* out) {
+  state_->for_making(nonce).seal(nonce, clear, head, tail, out);
 }
 
 bool Cipher::open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) {
-  return state_->passes(nonce, [&](const Gcm& gcm) { return gcm.open(nonce, clear, sealed, out); });
+  return state_->passes(nonce, [&](Ocb& ocb) { return ocb.open(nonce, clear, sealed, out); });
 }
 
-void Cipher::tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, std::byte* out) {
-  state_->sealer(nonce).tag(nonce, parts, out);
+struct Tagger::State : RunKeys<Gcm> {
+  using RunKeys::RunKeys;
+};
+
+Tagger::Tagger(const Secret& secret) : state_(std::make_unique<State>(secret)) {}
+Tagger::Tagger(Tagger&&) noexcept = default;
+Tagger& Tagger::operator=(Tagger&&) noexcept = default;
+Tagger::~Tagger() = default;
+
+void Tagger::tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, std::byte* out) {
+  state_->for_making(nonce).tag(nonce, parts, out);
 }
 
-bool Cipher::has_tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, Bytes tag) {
+bool Tagger::has_tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, Bytes tag) {
   return state_->passes(nonce, [&](const Gcm& gcm) {
     std::array<std::byte, kTagBytes> right{};
     gcm.tag(nonce, parts, right.data());

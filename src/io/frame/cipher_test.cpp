@@ -11,25 +11,26 @@ namespace {
 
 const unsigned char* octets(Bytes bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
 
-Buffer seal_with_openssl(const Secret& key, std::uint64_t nonce, Bytes clear, Bytes body) {
+Buffer seal_with_openssl(const Secret& key, std::uint64_t nonce, Bytes clear, Bytes body,
+                         const EVP_CIPHER* mode = EVP_aes_256_ocb()) {
   std::array<std::byte, 12> vector{};
   store_at(vector.data(), nonce);
   Buffer sealed(body.size() + kTagBytes);
   auto* out = reinterpret_cast<unsigned char*>(sealed.data());
   int size = 0;
-  EVP_CIPHER_CTX* gcm = EVP_CIPHER_CTX_new();
-  EVP_EncryptInit(gcm, EVP_aes_256_gcm(), octets(key), octets(vector));
-  EVP_EncryptUpdate(gcm, nullptr, &size, octets(clear), clear.size());
-  EVP_EncryptUpdate(gcm, out, &size, octets(body), body.size());
-  EVP_EncryptFinal(gcm, out + body.size(), &size);
-  EVP_CIPHER_CTX_ctrl(gcm, EVP_CTRL_GCM_GET_TAG, kTagBytes, out + body.size());
-  EVP_CIPHER_CTX_free(gcm);
+  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
+  EVP_EncryptInit(context, mode, octets(key), octets(vector));
+  EVP_EncryptUpdate(context, nullptr, &size, octets(clear), clear.size());
+  EVP_EncryptUpdate(context, out, &size, octets(body), body.size());
+  EVP_EncryptFinal(context, out + size, &size);
+  EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, out + body.size());
+  EVP_CIPHER_CTX_free(context);
   return sealed;
 }
 
 // As docs/reference/frames.md gives it.
 Secret key_of_run(const Secret& secret, std::uint64_t nonce) {
-  return load<Secret>(seal_with_openssl(secret, nonce >> 20, {}, Secret{}).data());
+  return load<Secret>(seal_with_openssl(secret, nonce >> 20, {}, Secret{}, EVP_aes_256_gcm()).data());
 }
 
 TEST(CipherTest, AgreesWithOpenSslAtEverySizeAndSplit) {
@@ -44,7 +45,7 @@ TEST(CipherTest, AgreesWithOpenSslAtEverySizeAndSplit) {
     const std::size_t cut = random.below(size + 1);
     const std::uint64_t nonce = random.next();
     Buffer sealed(size + kTagBytes);
-    cipher.seal(nonce, clear, {body.first(cut), body.subspan(cut)}, sealed.data());
+    cipher.seal(nonce, clear, body.first(cut), body.subspan(cut), sealed.data());
     ASSERT_TRUE(sealed == seal_with_openssl(key_of_run(key, nonce), nonce, clear, body))
         << size << " cut at " << cut;
 
@@ -62,10 +63,26 @@ TEST(CipherTest, AKeySealsOnlyItsOwnRunOfNonces) {
   Cipher cipher(secret);
   for (const std::uint64_t nonce : {kRun - 1, kRun, kUnicastBit + kRun, 2 * kRun - 1, 2 * kRun}) {
     Buffer sealed(body.size() + kTagBytes);
-    cipher.seal(nonce, {}, {body}, sealed.data());
+    cipher.seal(nonce, {}, {}, body, sealed.data());
     EXPECT_NE(sealed, seal_with_openssl(secret, nonce, {}, body)) << nonce;
     EXPECT_EQ(sealed == seal_with_openssl(key_of_run(secret, kRun), nonce, {}, body), nonce / kRun == 1)
         << nonce;
+  }
+}
+
+TEST(TaggerTest, AgreesWithOpenSsl) {
+  const Secret secret{std::byte{1}};
+  Tagger tagger(secret);
+  Random random(1);
+  Buffer bytes;
+  for (; bytes.size() < 2000; bytes.push_back(static_cast<std::byte>(random.next()))) {
+    const std::size_t cut = random.below(bytes.size() + 1);
+    const std::uint64_t nonce = random.next();
+    Buffer tag(kTagBytes);
+    tagger.tag(nonce, {Bytes(bytes).first(cut), Bytes(bytes).subspan(cut)}, tag.data());
+    ASSERT_EQ(tag, seal_with_openssl(key_of_run(secret, nonce), nonce, bytes, {}, EVP_aes_256_gcm()));
+    ASSERT_FALSE(tagger.has_tag(nonce + 1, {bytes}, tag));
+    ASSERT_TRUE(tagger.has_tag(nonce, {bytes}, tag));
   }
 }
 

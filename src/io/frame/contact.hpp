@@ -14,7 +14,7 @@ namespace tidecast::frame {
 // Of one incarnation's frames.
 struct Ciphers {
   Cipher shared;
-  std::optional<Cipher> voters;  // For the second tag, if both ends are voters.
+  std::optional<Tagger> voters;  // For the second tag, if both ends are voters.
 };
 
 // What authentic frames have shown about one node number: its recent incarnations, and where to reach it.

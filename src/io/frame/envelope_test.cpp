@@ -73,7 +73,7 @@ const Keyring kReplicasKeys = Keyring{{kOldKey}}.for_replicas();
 Buffer forged_from(Buffer frame) {
   const auto header = load<Header>(frame.data());
   Cipher(derive(kReplicasKeys.keys[0], "frame", bytes_of(header.incarnation)))
-      .seal(header.counter, bytes_of(header), {Buffer(header.body_size)}, &frame[sizeof header]);
+      .seal(header.counter, bytes_of(header), {}, Buffer(header.body_size), &frame[sizeof header]);
   return frame;
 }
 

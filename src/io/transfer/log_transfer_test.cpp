@@ -82,7 +82,7 @@ TEST_F(LogTransfer, AReplicasKeyFetchesFromAVoterButGivesNothingToOne) {
   const MessageHeader header{MessageKind::keep_alive};
   Buffer tag(frame::kTagBytes);
   frame::Cipher(frame::derive(frame::Keyring(replicas.keys).keys[0], "transfer donor", bytes_of(hellos)))
-      .seal(0, bytes_of(header), {}, tag.data());
+      .seal(0, bytes_of(header), {}, {}, tag.data());
   EXPECT_THROW(Messages(voters, hellos, Side::donor).open(header, tag, nullptr), Error);
 }
 

@@ -57,7 +57,7 @@ void Messages::seal(MessageKind kind, Bytes head, Bytes tail, std::byte* out) {
   require_keys();
   const MessageHeader header{kind, static_cast<std::uint32_t>(head.size() + tail.size())};
   store_at(out, header);
-  cipher_.seal(count_++, bytes_of(header), {head, tail}, out + sizeof header);
+  cipher_.seal(count_++, bytes_of(header), head, tail, out + sizeof header);
 }
 
 void Messages::open(const MessageHeader& header, Bytes sealed, std::byte* out) {
