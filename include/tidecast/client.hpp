@@ -38,6 +38,10 @@ struct ClientOptions {
   std::chrono::milliseconds read_timeout{50};
 };
 
+inline constexpr std::size_t kMostBatchQueries = 16'384;
+// Throws std::length_error if there are more.
+void check_batch_size(std::size_t queries);
+
 // No primary answered in time. Pending writes stay pending, and the next call tries again.
 class Unavailable : public std::runtime_error {
  public:
@@ -128,6 +132,13 @@ class Client : public ReadForms<Client> {
   using ReadForms::read_fields_after;
   using ReadForms::read_ranges_after;
   using ReadForms::read_records_after;
+
+  // Makes many reads in one round trip, and returns one Reading for each. Each has its own number, which is
+  // no lower than sequence() was, or its own refusal: "forbidden" if the login may not read it. Those that a
+  // node does not serve go on to the next. Throws std::length_error beyond kMostBatchQueries, or 256 MiB of
+  // values. The results of a thread end with it.
+  [[nodiscard]] std::span<const Reading> read_batch(std::span<const Query> queries);
+  [[nodiscard]] std::span<const FieldReading> read_fields_batch(std::span<const FieldQuery> queries);
 
   // As Reader::list(), and no older than sequence().
   [[nodiscard]] Listing list(std::string_view prefix, ListCursor cursor);

@@ -32,6 +32,8 @@ class Interruptible {
     return kCheckEvery;
   }
 
+  static bool is_this_call() { return current != nullptr; }
+
   // Where a timeout of this thread's call counts from.
   static Instant began() { return current ? current->began_ : Clock::now(); }
 

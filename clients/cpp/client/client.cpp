@@ -4,10 +4,12 @@
 
 #include <array>
 
+#include "base/interruptible.hpp"
 #include "client/declaration.hpp"
 #include "client/numbers_shown.hpp"
 #include "client/per_thread.hpp"
 #include "client/pipeline.hpp"
+#include "client/read_rounds.hpp"
 #include "client/remote_waits.hpp"
 #include "client/replicas.hpp"
 #include "client/write_stream.hpp"
@@ -45,8 +47,18 @@ struct Shared {
   client::Cluster cluster;
   client::Pipeline pipeline;
   client::Replicas replicas;
+  client::ReadRounds rounds;
   client::RemoteWaits remote_waits;
   const Duration timeout;
+};
+
+struct Batches {
+  // They take turns, since a batch's keys may lie in the result of the one before.
+  std::array<client::RemoteBatch, 2> own;
+  std::size_t made = 0;
+  layouts::FieldReader fields{layouts::FieldReader::Lifetime::two_reads};
+  client::RemoteBatch round;
+  client::Replicas::Scratch scratch;
 };
 
 struct Caller {
@@ -58,9 +70,18 @@ struct Caller {
   client::Replicas::Scratch aside;  // For reading the layouts, which must leave the last result intact.
   layouts::FieldReader fields;
   Reading last;
+  std::vector<Range> whole_values;
+  std::unique_ptr<Batches> batches;
 };
 
 }  // namespace
+
+void check_batch_size(std::size_t queries) {
+  if (queries > kMostBatchQueries) {
+    throw std::length_error(
+        fmt::format("a batch may have {} queries at most, and this has {}", kMostBatchQueries, queries));
+  }
+}
 
 struct Client::State {
   client::Pipeline& pipeline() const {
@@ -85,11 +106,46 @@ struct Client::State {
 
     if (reading) shown.on_served(caller.carried, reading.sequence);
     const SequenceNumber refused = scratch.refused;
-    const bool never_serves = reading.refusal == Refusal::discarded || reading.reason == "too_old";
-    if (never_serves && is_of_book(refused, shared->cluster.roster().book_id()) &&
+    if (client::is_lost_number(reading) && is_of_book(refused, shared->cluster.roster().book_id()) &&
         std::ranges::count(caller.carried, refused.value) > 0)
       shown.on_discarded(refused);
     return reading;
+  }
+
+  Batches& batches() {
+    shared->owner.claim();
+    std::unique_ptr<Batches>& made = callers.mine().batches;
+    if (!made) made = std::make_unique<Batches>();
+    return *made;
+  }
+
+  // As carry().
+  std::span<const Reading> carry_batch(client::RemoteBatch& batch, std::span<const Query> queries) {
+    std::vector<std::uint64_t>& carried = callers.mine().carried;
+    client::NumbersShown& shown = *shared->shown;
+    shown.list(carried);
+    const auto readings = shared->replicas.read_batch(batches().scratch, batch, carried, queries);
+    shown.on_served(carried, readings);
+    for (const std::uint64_t number : batch.lost_numbers())
+      if (std::ranges::count(carried, number) > 0) shown.on_discarded(number);
+    return readings;
+  }
+
+  std::span<const Reading> read_batch(std::span<const Query> queries) {
+    Batches& mine = batches();
+    return carry_batch(mine.own[++mine.made % mine.own.size()], queries);
+  }
+
+  // As carry(), but in a round with other threads' reads if there are many. A node may hold a read for a
+  // number that the client has not seen, and a signal handler may wait for another thread, so those go alone.
+  Reading share(const Query& query, auto read,
+                client::Replicas::Scratch Caller::* memory = &Caller::scratch) {
+    shared->owner.claim();
+    const auto alone = [&] { return carry(query.after, read, memory); };
+    if (query.after > shared->shown->highest() || Interruptible::is_this_call()) return alone();
+    client::Replicas::Scratch& scratch = callers.mine().*memory;
+    client::ReadRounds::Read own{query, scratch.values, scratch.reason, std::cref(alone)};
+    return shared->rounds.read(own, [this](auto all) { return carry_batch(batches().round, all); });
   }
 
   template <client::Replicas::Scratch Caller::* Memory>
@@ -98,7 +154,7 @@ struct Client::State {
       const auto read = [&](auto& nodes, auto& scratch, auto least) {
         return nodes.read_ranges_after(scratch, least, one.front().ranges);
       };
-      return std::span(&(callers.mine().last = carry(one.front().after, read, Memory)), 1);
+      return std::span(&(callers.mine().last = share(one.front(), read, Memory)), 1);
     };
   }
 
@@ -192,13 +248,17 @@ std::size_t Client::pending() const {
 }
 
 Reading Client::read_after(SequenceNumber sequence, Keys keys) {
-  return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
+  state_->shared->owner.claim();
+  std::vector<Range>& ranges = state_->callers.mine().whole_values;
+  ranges.clear();
+  for (const std::string_view key : keys) ranges.push_back({key});
+  return state_->share({ranges, sequence}, [&](auto& nodes, auto& scratch, auto least) {
     return nodes.read_after(scratch, least, keys);
   });
 }
 
 Reading Client::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
-  return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
+  return state_->share({ranges, sequence}, [&](auto& nodes, auto& scratch, auto least) {
     return nodes.read_ranges_after(scratch, least, ranges);
   });
 }
@@ -209,6 +269,16 @@ FieldReading Client::read_fields_after(SequenceNumber sequence, Fields fields) {
 
 RecordReading Client::read_records_after(SequenceNumber sequence, Keys keys) {
   return state_->callers.mine().fields.read_records(sequence, keys, state_->ranges<&Caller::scratch>());
+}
+
+std::span<const Reading> Client::read_batch(std::span<const Query> queries) {
+  check_batch_size(queries.size());
+  return state_->read_batch(queries);
+}
+
+std::span<const FieldReading> Client::read_fields_batch(std::span<const FieldQuery> queries) {
+  check_batch_size(queries.size());
+  return state_->batches().fields.read_fields(queries, [this](auto all) { return state_->read_batch(all); });
 }
 
 RecordPage Client::find_records(std::string_view pattern, Keys parts, std::string_view cursor,

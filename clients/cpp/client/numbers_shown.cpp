@@ -28,6 +28,17 @@ void NumbersShown::on_served(std::span<const std::uint64_t> checked, std::uint64
   highest_.store(std::max(highest(), number), std::memory_order_release);
 }
 
+// Readings from the two sides of a power cut do not vouch for each other.
+void NumbersShown::on_served(std::span<const std::uint64_t> checked, std::span<const Reading> batch) {
+  std::optional<std::uint64_t> highest;
+  for (const Reading& reading : batch)
+    if (reading) highest = std::max(highest.value_or(0), reading.sequence.value);
+  if (!highest) return;
+  on_served(checked, *highest);
+  for (const Reading& reading : batch)
+    if (reading && !vouches(*highest, reading.sequence)) on_served({}, reading.sequence);
+}
+
 void NumbersShown::on_discarded(std::uint64_t number) {
   const std::lock_guard lock(mutex_);
   read_.on_discarded(number);

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "client/numbers_read.hpp"
+#include "tidecast/reader.hpp"
 
 namespace tidecast::client {
 
@@ -20,6 +21,7 @@ class NumbersShown {
   // after it was discarded.
   void list(std::vector<std::uint64_t>& numbers) const;
   void on_served(std::span<const std::uint64_t> checked, std::uint64_t number);
+  void on_served(std::span<const std::uint64_t> checked, std::span<const Reading> batch);
   // The program is told once. Carrying a discarded number on would refuse every later read.
   void on_discarded(std::uint64_t number);
 

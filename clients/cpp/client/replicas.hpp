@@ -4,44 +4,18 @@
 #include <map>
 
 #include "client/cluster.hpp"
-#include "client/result_block.hpp"
+#include "client/remote_reads.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
 
 // The reading half of a Client. It asks the first node that has not failed it lately. Any thread may call it,
 // and each read in progress has a connection to itself.
-class Replicas {
-  struct Node;
-
+class Replicas : public RemoteReads {
  public:
-  // One thread's memory for reads. Its last Reading points into it.
-  struct Scratch {
-    std::string command;                  // The read, and then its checks.
-    std::vector<std::size_t> starts;      // Of each of those.
-    std::vector<SequenceNumber> numbers;  // Falling. The read asks for the first, and a check for each other.
-    SequenceNumber refused;               // Which of them, if the read is refused.
-    std::optional<std::size_t> keys;      // Nothing in a listing or a find.
-    std::string pattern;                  // Of a find.
-    std::vector<const Node*> tried;
-    ResultBlock values, found_keys, reason;
-  };
-
-  // The numbers that a read must reflect. The highest does not vouch for the others, which may have been
-  // discarded.
-  struct Least {
-    SequenceNumber passed;                   // By the program.
-    std::span<const std::uint64_t> carried;  // By the client.
-  };
-
   // `cluster` must outlive this.
   Replicas(Cluster& cluster, const ClientOptions& options);
 
-  Reading read_after(Scratch& scratch, Least least, Reader::Keys keys);
-  Reading read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges);
-  Listing list(Scratch& scratch, Least least, std::string_view prefix, ListCursor cursor);
-  GroupPage find(Scratch& scratch, Least least, std::string_view pattern, Reader::Keys parts,
-                 std::string_view cursor);
   // Closes the connections that no read is using.
   void hang_up();
 
@@ -71,9 +45,8 @@ class Replicas {
   };
   struct Course;
 
-  void expect(Scratch& scratch, Least least, std::optional<std::size_t> keys) const;
-  Reading ask_any(Scratch& scratch);
-  std::optional<Try> choose(Scratch& scratch, const Course& course);
+  Reading ask_any(Scratch& scratch) override;
+  std::optional<Try> choose(const Scratch& scratch, Course& course);
   void copy_roster();  // It needs the lock.
   // True if the read should try another node.
   bool take_answer(Try& attempt, const Reading& answer, const Scratch& scratch, Course& course);

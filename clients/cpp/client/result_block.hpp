@@ -52,6 +52,12 @@ class ResultBlock {
     return copies;
   }
 
+  // The same for text. A zero follows it, since C may expect one.
+  std::string_view copy_text(std::string_view text) {
+    char* const copy = make<char>(text.size() + 1).data();
+    return {copy, text.copy(copy, text.size())};
+  }
+
   Bytes release() {
     size_ = 0;
     return std::move(bytes_);

@@ -1,0 +1,39 @@
+// What all of a client's reads send, and what a node's refusals mean.
+#pragma once
+
+#include "client/connection.hpp"
+#include "client/roster.hpp"
+#include "tidecast/reader.hpp"
+
+namespace tidecast::client {
+
+// The node can be asked, and forbids this read.
+class Forbidden : public Rejected {
+ public:
+  using Rejected::Rejected;
+};
+
+// As Connection::receive() takes it.
+using OnSilence = std::function<Duration(Duration)>;
+
+void append_sequence(std::string& command, SequenceNumber number);
+// A number that the program has passed, as it is sent.
+SequenceNumber to_send(const Roster& roster, SequenceNumber passed);
+// Numbers of two books may have one value.
+inline auto whole(SequenceNumber number) { return std::pair(number.value, number.book); }
+
+// The result's reason may lie in `reason`. Throws Forbidden and ConnectionLost.
+Reading to_refusal(const Reply& reply, std::string& reason);
+
+// Whether another node, or a later try, may serve what was refused so.
+inline bool is_lag(const Reading& answer) {
+  return answer.refusal == Refusal::behind ||
+         (answer.refusal == Refusal::stale && answer.reason != kImporting);
+}
+// Whether no read will ever be served after the number that was refused so.
+inline bool is_lost_number(const Reading& answer) {
+  return answer.refusal == Refusal::discarded || answer.reason == "too_old";
+}
+inline bool is_not_live(std::string_view reason) { return reason == "warm" || reason == "yielded"; }
+
+}  // namespace tidecast::client
