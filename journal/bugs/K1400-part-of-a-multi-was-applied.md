@@ -16,7 +16,7 @@ A queued command looked the same as a whole write. Since [tickets](../tickets.md
 
 ## Fix
 
-That command says `WRITE INMULTI`, which gets `UNKNOWN` outside a transaction. `EXEC` refuses several writes whose identity lacks the word, so no program that works can leave it out. A transaction of one write needs no mark, and nor does a `ONCE` with no other clause, since neither has a part that could do harm.
+That command says `WRITE INMULTI`, which gets `UNKNOWN` outside a transaction. `EXEC` refuses several writes whose identity lacks the word, so no program that works can leave it out. A transaction of one write needs no mark, and nor does a `ONCE` with no other clause, since neither seemed to have a part that could do harm. Both had, as [K1640](K1640-bare-once-leaves-a-receipt.md) shows.
 
 ## Test
 

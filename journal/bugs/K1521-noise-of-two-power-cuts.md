@@ -25,3 +25,7 @@ A start goes on in a segment only if every sector of its rest is unwritten, and 
 ## Cost
 
 A start sums the old sectors in the rest of a reused segment, and in reused spares, where it compared their tags. That was not timed.
+
+## What is left
+
+A later tester found that noise outlives the reuse of its segment, unless that tail was freed first, as one of over a sixteenth is. A second cut that leaves noise in the block just before it then passes for damage, and that voter refuses to start. No write is lost. A unit test staged this, and no running node did.

@@ -3,7 +3,7 @@ import struct
 
 import pytest
 
-from resp_client import ReplyError, int64
+from resp_client import ReplyError, as_part, int64
 from test_commands import refusal
 
 ACCOUNT = "account:? limit INT exposure INT state TEXT 8 notes BYTES 4"
@@ -97,7 +97,8 @@ def test_wrong_writes_are_refused_whole_and_take_no_number(lab, client):
     for clause, why in WRONG_WRITES:
         error = refusal(client, *once, "PUT", "before", 1, *clause)
         assert error.startswith("ERR ") and why in error, clause
-        replies = client.pipeline([["MULTI"], once, ["WRITE", *clause], ["PUT", "after", 1], ["EXEC"]])
+        queued = as_part(once), ["WRITE", *clause], ["PUT", "after", 1]
+        replies = client.pipeline([["MULTI"], *queued, ["EXEC"]])
         assert replies[:-1] == ["OK", "QUEUED", "QUEUED", "QUEUED"] and str(replies[-1]) == error
         if clause[0] != "ADD":
             assert refusal(client, "WRITE", *clause) == error

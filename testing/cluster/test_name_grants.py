@@ -37,7 +37,7 @@ def test_a_limited_user_has_only_the_names_granted(connect):  # noqa: F811
             require_forbidden(user, command)
         for command in writes:
             user.execute_command("MULTI")
-            require_forbidden(user, command)
+            require_forbidden(user, command.replace("WRITE ONCE", "WRITE INMULTI ONCE"))
             with pytest.raises(redis.exceptions.ExecAbortError):
                 user.execute_command("EXEC")
     desk.execute_command(f"WRITE ONCE west-1 2 CLAIM {claim} PUT exposure:1 z")

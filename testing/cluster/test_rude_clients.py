@@ -171,7 +171,7 @@ def test_requests_past_each_limit_get_an_error_and_cost_no_memory(target):
 
 def test_damaged_requests_and_abrupt_ends_leave_nothing_behind(target):
     dice = random.Random(1)
-    whole = encode("MULTI") + encode("WRITE", "ONCE", "c", 1, "CLAIM", 1, "PUT", "k", "v")
+    whole = encode("MULTI") + encode("WRITE", "INMULTI", "ONCE", "c", 1, "CLAIM", 1, "PUT", "k", "v")
     whole += b"EXEC\r\nREAD 'k'\r\n"
     for _ in range(2000):
         damaged = bytearray(whole[:dice.randrange(1, len(whole) + 1)])

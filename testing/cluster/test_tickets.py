@@ -101,13 +101,25 @@ def test_a_transaction_that_works_is_not_applied_in_part_after_a_lost_connection
         add = "WRITE", "TICKET", client.call("TICKET"), "ADD", "exposure", "value", 60
         return [mark(add), ("WRITE", "ATMOST", "exposure", "value", 100), ("EXEC",)]
 
-    reply = client.pipeline([("MULTI",), *parts()])[-1]
+    _, queued, _, reply = client.pipeline([("MULTI",), *parts()])
     if mark is tuple:
-        assert "must start WRITE INMULTI" in str(reply)
+        assert "must start WRITE INMULTI" in str(queued) and reply.code == "EXECABORT"
     else:
         add, _, end = lab.client().pipeline(parts())  # The lost connection has taken MULTI with it.
         assert (add.code, end.code) == ("UNKNOWN", "UNKNOWN")
     assert client.call("READINT", "exposure", "value")[1] == (0 if mark is tuple else 60)
+
+
+def test_no_command_that_a_transaction_takes_leaves_a_trace_when_it_is_resent_alone(lab):
+    """A bare ONCE would leave a receipt that approves the whole, and a lone write would outlive a DISCARD."""
+    client, taken = lab.client(patience=10), 0
+    stock = redis.Redis(port=lab.node(lab.primary())["port"])
+    for mark in (tuple, as_part):
+        for write in (lambda: client.once("desk", 1), lambda: ticketed(stock, *RAISE)):
+            if client.pipeline([("MULTI",), mark(write()), ("DISCARD",)])[1] == "QUEUED":
+                taken += 1
+                lab.client().pipeline([mark(write()), ("DISCARD",)])
+    assert (client.call("LASTONCE", "desk"), limit(lab), taken) == (0, None, 2)
 
 
 def test_an_exec_that_is_resent_alone_is_in_doubt(lab, proxy):
@@ -119,7 +131,7 @@ def test_an_exec_that_is_resent_alone_is_in_doubt(lab, proxy):
     proxy.on_reply = cut_after_exec
     stock = redis.Redis(connection_pool=stock.connection_pool, single_connection_client=True)
     stock.execute_command("MULTI")
-    stock.execute_command(*write)
+    stock.execute_command(*as_part(write))
     with pytest.raises(redis.ResponseError, match="^UNKNOWN"):
         stock.execute_command("EXEC")
     assert len(proxy.links) == 2 and limit(lab) == b"raised"

@@ -59,14 +59,14 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
   client.send_as_is("PUTFIELDS n 1 value 1 REMOVE a\n");
   EXPECT_THAT(client.line(), HasSubstr("as many names and values"));
   client.expect("MULTI\nPUT a 1\nDISCARD\nMULTI\nEXEC\n", "+OK\r\n+QUEUED\r\n+OK\r\n+OK\r\n*0\r\n");
-  for (const char* bad :
-       {"PUT a\n", "READ a\n", "WRITE ONCE me 1 CLAIM 1\n", "WRITE ADD a 0 x\n", "INFO\n", "MULTI\n"}) {
+  for (const char* bad : {"PUT a\n", "READ a\n", "WRITE INMULTI ONCE me 1 CLAIM 1\n", "WRITE ADD a 0 x\n",
+                          "INFO\n", "MULTI\n"}) {
     client.expect("MULTI\nPUT a 1\n", "+OK\r\n+QUEUED\r\n");
     EXPECT_THAT(client.ask(bad), StartsWith("-ERR"));
     EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-EXECABORT"));
   }
   EXPECT_EQ(client.ask("EXEC\n"), "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied");
-  client.expect("MULTI\nWRITE ONCE me 1 CLAIM 1\nWRITE ADD n 0 1\nEXEC\n",
+  client.expect("MULTI\nWRITE INMULTI ONCE me 1 CLAIM 1\nWRITE ADD n 0 1\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:1\r\n:1\r\n");
   client.expect("MULTI\nREAD a\nREADAFTER 1 a b\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*2\r\n:1\r\n$-1\r\n*3\r\n:1\r\n$-1\r\n$-1\r\n");

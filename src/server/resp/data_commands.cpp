@@ -71,19 +71,22 @@ Wait Session::write_fields(Words words) {
 }
 
 // A client that reconnects within a MULTI sends the rest without it, and the command that has the identity
-// would then be applied without the others' guards. So that command must say that it is a part.
+// would then be applied without the others, or in spite of a DISCARD. Even a bare ONCE would leave a receipt
+// that approves the whole. So that command must say that it is a part.
 Wait Session::write(Words words) {
   const bool is_part = words.size() > 2 && is(words[1], "INMULTI");
   if (is_part && !transaction_)
     fail(
         "UNKNOWN INMULTI without MULTI: this copy changed nothing, but an earlier one may have been applied");
   const Words sent = words.subspan(is_part ? 2 : 1);
-  if (transaction_ && !is_part) {
-    constexpr std::size_t kWordsOfOnce = 5;
-    transaction_->may_break_off |=
-        is(sent[0], "TICKET") || (is(sent[0], "ONCE") && sent.size() > kWordsOfOnce);
+  const Words clauses = spend_ticket(sent);
+  if (transaction_ && !is_part && (is(sent[0], "TICKET") || is(sent[0], "ONCE"))) {
+    fail(
+        "ERR in a MULTI, a command with ONCE or a ticket must start WRITE INMULTI, or a lost connection "
+        "could "
+        "leave it to be applied alone");
   }
-  return write_clause(spend_ticket(sent));
+  return write_clause(clauses);
 }
 
 Wait Session::write_clause(Words clauses) {
@@ -119,11 +122,6 @@ Wait Session::exec(Words /*words*/) try {
   if (transaction_->spoiled) {
     replies_.next().error("EXECABORT Transaction discarded because of previous errors.");
   } else if (transaction_->has_writes()) {
-    if (transaction_->may_break_off && std::ranges::count(transaction_->parts(), 1) > 1) {
-      fail(
-          "ERR among several writes, the one with ONCE or a ticket must start WRITE INMULTI, or a lost "
-          "connection could leave it to be applied alone");
-    }
     std::vector<std::string_view>& queued = context_.queued_words;
     transaction_->list_words(queued);
     wait = submit_write(queued, transaction_->parts());

@@ -39,7 +39,7 @@ inline std::string with_tickets(std::string_view bytes, TicketRoll& roll) {
                           (starts({"PATCH", "PATCHINT"}) && words.size() == 4) ||
                           (starts({"PUTFIELDS", "PATCHFIELDS"}) && words.size() >= 5);
     if (has_verb) words = words.subspan(1);
-    has_once |= in_multi && starts({"ONCE"});
+    has_once |= in_multi && starts({"ONCE", "INMULTI"});
     if (!is_write || has_once || starts({"ONCE", "TICKET", "INMULTI"})) {
       all += sent;
       continue;

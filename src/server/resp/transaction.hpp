@@ -39,8 +39,7 @@ class Transaction {
 
   bool spoiled = false;  // A command was rejected, so EXEC must do nothing.
   bool has_ticket = false;
-  bool may_break_off = false;  // One of its commands would be a write by itself.
-  bool is_in_doubt = false;    // A ticket was refused, so this may be the copy of one that was applied.
+  bool is_in_doubt = false;  // A ticket was refused, so this may be the copy of one that was applied.
 
  private:
   void keep(Words words);
