@@ -23,6 +23,11 @@ void Consumer::begin(Request request, Instant now) {
   } else if (!told_) {
     fail("ERR NEXT must follow a CHANGES with a cursor on this connection");
   }
+  if (!request.filter.selects()) {
+    subscription_.reset();
+  } else if (!subscription_ || subscription_->filter() != request.filter) {
+    subscription_ = std::make_unique<Sorter::Subscription>(desk_.sorter, request.filter, wake_);
+  }
   pending_ = Pending{std::move(request), now};
   if (told_) pending_->place = told_->place;
 }
@@ -83,7 +88,11 @@ Consumer::Step Consumer::take_step(const Moment& moment) {
   if (moment.now >= pending_->began + request.wait) desk_.tail.look();
 
   const Step step = read(moment.now);
-  return step == Step::log ? decide(moment) : step;
+  if (step != Step::log) return step;
+  const Step decided = decide(moment);
+  if (decided != Step::log || !pending_->is_sorted) return decided;
+  subscription_->sleep();
+  return Step::match;
 }
 
 void Consumer::start_at(Sequence after) {
@@ -99,7 +108,7 @@ Consumer::Step Consumer::read(Instant now) {
 
   if (pending.place) {
     pending.after_reply = *pending.place;
-    const Tail::Reach reach = desk_.tail.scan(pending.request.filter, pending.after_reply, desk_.output);
+    const Tail::Reach reach = read_newest();
     if (!desk_.output.bytes().empty()) return Step::reply;
     pending.place = pending.after_reply;
     pending.is_stuck &= reach == Tail::Reach::lacking;
@@ -110,6 +119,17 @@ Consumer::Step Consumer::read(Instant now) {
   if (now < pending.next_order) return Step::log;
   ticket_.emplace(desk_.service.first_loader(order()), order(), desk_.notify);
   return Step::delivery;
+}
+
+Tail::Reach Consumer::read_newest() {
+  Place& place = pending_->after_reply;
+  Tail::Reach reach =
+      subscription_ ? desk_.sorter.take(*subscription_, place, desk_.output) : Tail::Reach::lacking;
+  pending_->is_sorted = reach != Tail::Reach::lacking;
+  if (pending_->is_sorted) return reach;
+  reach = desk_.tail.scan(pending_->request.filter, place, desk_.output);
+  if (subscription_ && reach == Tail::Reach::end) desk_.sorter.offer_start(*place.spot);
+  return reach;
 }
 
 Order Consumer::order() const {

@@ -2,7 +2,7 @@
 
 #include "base/clock.hpp"
 #include "feed/service.hpp"
-#include "feed/tail.hpp"
+#include "feed/sorter.hpp"
 
 namespace tidecast::feed {
 
@@ -20,11 +20,15 @@ struct Request {
 
 // What the consumers of one client thread share.
 struct Desk {
-  Desk(Service& shared, std::function<void()> on_delivery)
-      : service(shared), tail(shared.source()), notify(std::move(on_delivery)) {}
+  Desk(Service& shared, std::function<void()> on_delivery, const Sorter::Limits& limits = {})
+      : service(shared),
+        tail(shared.source()),
+        sorter(shared.source(), tail, limits),
+        notify(std::move(on_delivery)) {}
 
   Service& service;
   Tail tail;
+  Sorter sorter;
   Output output;  // Lent to one consumer at a time.
   std::function<void()> notify;
 };
@@ -38,6 +42,7 @@ class Consumer {
     turn,      // Others should be served first.
     delivery,  // The desk will be notified.
     log,       // The tail must grow, or some time pass.
+    match,     // The sorter must wake it, or some time pass.
   };
 
   // The node as a read would find it.
@@ -48,7 +53,10 @@ class Consumer {
     std::uint64_t age_us = 0;
   };
 
-  explicit Consumer(Desk& desk) : desk_(desk) { ++desk.service.counters().consumers; }
+  // `wake` may be called during any call of the desk's sorter or of its consumers.
+  explicit Consumer(Desk& desk, std::function<void()> wake = [] {}) : desk_(desk), wake_(std::move(wake)) {
+    ++desk.service.counters().consumers;
+  }
   Consumer(const Consumer&) = delete;
   ~Consumer() { --desk_.service.counters().consumers; }
 
@@ -80,19 +88,24 @@ class Consumer {
     Instant next_order = began;
     std::optional<Place> place;  // Past all that the request has scanned in vain.
     Place after_reply;
-    bool is_stuck = false;  // No loader had its place.
+    bool is_stuck = false;   // No loader had its place.
+    bool is_sorted = false;  // The sorter had it at the last try.
   };
 
   Step take_step(const Moment& moment);
   void give_up();
   void start_at(Sequence after);
   Step read(Instant now);
+  Tail::Reach read_newest();
   Order order() const;
   // Scans the delivery, if it has come. False while a loader is still at work.
   bool collect(Instant now);
   Step decide(const Moment& moment);
 
   Desk& desk_;
+  const std::function<void()> wake_;
+  // It outlasts its request, so that the next finds its changes sorted out too.
+  std::unique_ptr<Sorter::Subscription> subscription_;
   std::optional<Bookmark> told_;  // What the client knows.
   std::optional<Pending> pending_;
   std::optional<Loader::Ticket> ticket_;

@@ -45,7 +45,7 @@ class Feed : public ::testing::Test {
     asker.begin({start, std::move(filter)}, now);
     for (Consumer::Step step{};
          (step = asker.advance({now, newest, "silent"}, room)) != Consumer::Step::reply;) {
-      if (step == Consumer::Step::log) now += 20ms;
+      if (step == Consumer::Step::log || step == Consumer::Step::match) now += 20ms;
       std::this_thread::yield();
     }
     return asker.finish();

@@ -1,7 +1,7 @@
 #include "feed/scan.hpp"
 
 #include "base/error.hpp"
-#include "base/short_bytes.hpp"
+#include "feed/packer.hpp"
 #include "layouts/layouts.hpp"
 #include "table/import_marker.hpp"
 #include "writes/change_decoder.hpp"
@@ -20,51 +20,22 @@ void check_kept(const log::RecordHeader& header, Sequence cursor) {
 // A reply that ends inside a record leaves the next to find its place, which in a larger one takes an index.
 constexpr std::size_t kMostUnindexedBytes = 64 * 1024;
 
-// Packs some of one record's changes, in order.
-class Packer {
- public:
-  Packer(const log::RecordHeader& header, Output& output)
-      : output_(output), write_{.unix_us = header.unix_ns / 1000} {}
-
-  // False if the change would begin a write in an output that is full.
-  [[gnu::always_inline]] bool add(Sequence sequence, PackedChange packed, Bytes key, Bytes bytes) {
-    if (sequence != write_.sequence) {
-      if (output_.is_full()) return false;
-      write_ = {sequence, write_.unix_us};
-      write_at_ = output_.bytes().size();
-      output_.extend(sizeof write_);
-    }
-    const std::size_t size = sizeof packed + key.size() + bytes.size();
-    std::byte* const to = output_.extend(size);
-    store_at(to, packed);
-    copy_short(bytes, copy_short(key, to + sizeof packed));
-    write_.changes += 1;
-    write_.size += size;
-    store_at(output_.at(write_at_), write_);
-    return true;
-  }
-
- private:
-  Output& output_;
-  PackedWrite write_;
-  std::size_t write_at_ = 0;
-};
-
 // Both of these return false if the output was full before the record's end.
 [[gnu::flatten]] bool pack_all(const log::Record& record, Place& place, Output& output) {
   struct {
     void on_change(const writes::Change& change) {
       if (next <= after || change.names_client()) return;
-      if (!packer.add(next, packed_from(change), to_bytes(change.key), change.bytes)) refused = next;
+      if (!packer.add(next, unix_us, packed_from(change), to_bytes(change.key), change.bytes)) refused = next;
     }
     void on_user(std::string_view /*user*/) {}
     void on_once(const writes::Once& /*once*/) {}
     void on_write_end(std::size_t /*end*/) { next = next.next(); }
 
     Packer packer;
+    std::int64_t unix_us;
     Sequence after, next;
     std::optional<Sequence> refused;
-  } handler{{record.header, output}, place.after, record.header.first()};
+  } handler{Packer(output), record.header.unix_ns / 1000, place.after, record.header.first()};
 
   writes::ChangeDecoder decoder(record.body);
   while (handler.next <= record.header.last()) {
@@ -87,14 +58,15 @@ bool pack(Page& page, const Page::Entry& entry, const Filter& filter, Place& pla
   const auto heads = page.heads().first(entry.changes_end);
   const auto unseen = std::ranges::lower_bound(changes.subspan(entry.first_change),
                                                place.after - header.previous, {}, &Page::Change::write);
-  Packer packer(header, output);
+  Packer packer(output);
+  const std::int64_t unix_us = header.unix_ns / 1000;
   for (std::size_t at = unseen - changes.begin(); (at = filter.find(heads, at)) < heads.size(); ++at) {
     const Page::Change& change = changes[at];
     PackedChange packed = change.packed;
     const Bytes key = page.bytes().subspan(change.key_at, packed.key_size);
     if (!filter.admits(to_text(key), packed)) continue;
     const Sequence sequence = header.first() + change.write;
-    if (!packer.add(sequence, packed, key, page.bytes().subspan(change.bytes_at, packed.size))) {
+    if (!packer.add(sequence, unix_us, packed, key, page.bytes().subspan(change.bytes_at, packed.size))) {
       place.after = sequence - 1;
       return false;
     }
@@ -123,13 +95,19 @@ Filter::Filter(std::vector<std::string> prefixes, bool imports)
     : prefixes_(std::move(prefixes)),
       imports_(imports),
       is_open_(prefixes_.empty() || std::ranges::any_of(prefixes_, &std::string::empty)) {
+  require(prefixes_.size() <= kMaxPrefixes, "a request has been checked");
   const auto add = [&](std::string_view prefix) {
     const bool is_long = prefix.size() >= sizeof(Head);
     patterns_.push_back({is_long ? ~Head{} : (Head{1} << 8 * prefix.size()) - 1, head_of(prefix)});
   };
   if (is_open_) add("");
-  std::ranges::for_each(prefixes_, add);
-  if (imports) std::ranges::for_each(std::array{table::kImportKey, layouts::kLayoutsKey}, add);
+  std::ranges::for_each(watched(), add);
+}
+
+std::vector<std::string_view> Filter::watched() const {
+  std::vector<std::string_view> all(prefixes_.begin(), prefixes_.end());
+  if (imports_) all.insert(all.end(), {table::kImportKey, layouts::kLayoutsKey});
+  return all;
 }
 
 std::size_t Filter::find(std::span<const Head> heads, std::size_t from) const {

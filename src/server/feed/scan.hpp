@@ -24,6 +24,8 @@ struct Place {
 // What a consumer wants of the log.
 class Filter {
  public:
+  static constexpr std::size_t kMostWatched = kMaxPrefixes + 2;
+
   // Whole records.
   static Filter raw() { return {}; }
   // The changes to keys with these prefixes, or to any key if there are none. With `imports`, also the
@@ -33,14 +35,19 @@ class Filter {
   bool is_raw() const { return patterns_.empty(); }
   // It leaves some keys out, and so needs the index of each page.
   bool selects() const { return !is_raw() && !is_open_; }
+  // If it selects, each wanted key starts with one of these.
+  std::vector<std::string_view> watched() const;
   // The index of the first head that may be a wanted key's, from `from` on. Otherwise the size of `heads`.
   std::size_t find(std::span<const Head> heads, std::size_t from) const;
-  // For a change that find() has found. It may shorten it.
+  // For a change that find() has found, or that is watched. It may shorten it.
   bool admits(std::string_view key, PackedChange& change) const { return is_open_ || judge(key, change); }
+
+  bool operator==(const Filter&) const = default;
 
  private:
   struct Pattern {
     Head mask, head;
+    bool operator==(const Pattern&) const = default;
   };
 
   Filter() = default;

@@ -18,6 +18,7 @@ class Tail {
 
   // Consumers see the log as of the last look, so that each finds a batch and not a trickle.
   void look();
+  const Ends& ends() const { return ends_; }
   // Looks, and says whether the log has grown since the last call.
   bool take_news() { return look(), std::exchange(has_news_, false); }
   // Scans a turn's worth of the log for one consumer.

@@ -163,7 +163,9 @@ std::size_t Session::room_for_changes() const {
 
 Wait Session::changes(Words words) {
   if (replies_.size() > 0) return Wait::output;
-  if (!consumer_) consumer_ = std::make_unique<feed::Consumer>(context_.desk);
+  if (!consumer_)
+    consumer_ =
+        std::make_unique<feed::Consumer>(context_.desk, [this] { context_.on_match(*writer_.connection); });
   if (!consumer_->has_request()) {
     if (!begin_changes(words)) return Wait::later;
     room_for_changes_ = room_for_changes();
@@ -181,6 +183,7 @@ Wait Session::changes(Words words) {
     case feed::Consumer::Step::turn: return Wait::progress;
     case feed::Consumer::Step::delivery: return Wait::background;
     case feed::Consumer::Step::log: return Wait::changes;
+    case feed::Consumer::Step::match: return Wait::match;
     case feed::Consumer::Step::reply: break;
   }
   const Bytes writes = context_.desk.output.bytes();

@@ -20,6 +20,7 @@ class Rounds {
     if (!has_log_grown && now < began_ + kTick) return;
     left_ = size_ = consumers;
     began_ = now;
+    next_ = now + kSpacing;
     spent_ = {};
   }
 

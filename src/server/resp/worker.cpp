@@ -34,6 +34,11 @@ Worker::Worker(Services& services, std::size_t index)
       epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   epoll_event bell{.events = EPOLLIN, .data = {.ptr = nullptr}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, context_.bell.fd(), &bell) != 0) fail_errno("cannot use epoll");
+  context_.on_match = [this](Connection& connection) {
+    if (connection.list != &for_match_) return;
+    move(connection, for_changes_);
+    has_match_ = true;
+  };
   thread_ = start_thread("clients", cores_of(services.config, index),
                          [this](const std::stop_token& stop) { run(stop); });
 }
@@ -69,7 +74,7 @@ void Worker::run(const std::stop_token& stop) {
 void Worker::rest(const std::stop_token& stop) {
   const Idle idle = context_.services.config.idle;
   const bool busy = !ready_.empty() || context_.submitter.has_answers() ||
-                    context_.grants.has_room_for_next() || rounds_.is_under_way() ||
+                    context_.grants.has_room_for_next() || is_serving_consumers() ||
                     (!for_channel_.empty() && context_.has_room_to_write());
   if (busy || (idle != Idle::sleep && context_.now - last_traffic_ < kStayAwake)) {
     if (!busy) sched_yield();  // Even with idle = spin: client threads may share a core.
@@ -79,7 +84,7 @@ void Worker::rest(const std::stop_token& stop) {
   const bool called = context_.submitter.has_answers() || arrivals_.front() || context_.background_news ||
                       stop.stop_requested();
   Duration longest = for_later_.empty() && !context_.grants.is_full() ? kHousekeeping : kLater;
-  if (!for_changes_.empty()) longest = rounds_.nap(context_.now);
+  if (has_consumers()) longest = rounds_.nap(context_.now);
   poll(called ? Duration{} : (for_progress_.empty() ? longest : kRetry));
   context_.bell.disarm();
 }
@@ -121,7 +126,7 @@ void Worker::turn() {
   if (context_.background_news && context_.background_news.exchange(false)) advance_some(for_background_);
   retry_some();
   advance_some(ready_);
-  if (!for_changes_.empty() || rounds_.is_under_way()) serve_consumers();
+  if (has_consumers() || is_serving_consumers()) serve_consumers();
 
   context_.publish_counts();
   if (context_.has_worked) {
@@ -149,13 +154,29 @@ void Worker::share_memory() {
     advance(grants.grant_next());
 }
 
+bool Worker::is_serving_consumers() const {
+  return rounds_.is_under_way() || quiet_rounds_.is_under_way() ||
+         (!for_match_.empty() && context_.desk.sorter.lags());
+}
+
 void Worker::serve_consumers() {
+  const Instant now = Clock::now();
+  const bool may_begin = rounds_.may_begin(now);
+  const bool has_log_grown = may_begin && context_.desk.tail.take_news();
+  if (!for_match_.empty()) context_.desk.sorter.catch_up();
+  if (may_begin) rounds_.offer(now, for_changes_.size(), std::exchange(has_match_, false) || has_log_grown);
+  go_round(rounds_, for_changes_);
+  if (quiet_rounds_.may_begin(now)) quiet_rounds_.offer(now, for_match_.size(), false);
+  go_round(quiet_rounds_, for_match_);
+}
+
+void Worker::go_round(Rounds& rounds, Connections& connections) {
+  if (!rounds.is_under_way()) return;
   const Instant began = Clock::now();
-  if (rounds_.may_begin(began)) rounds_.offer(began, for_changes_.size(), context_.desk.tail.take_news());
   Instant now = began;
-  for (; now - began < Rounds::kSlice && rounds_.take(!for_changes_.empty()); now = Clock::now())
-    advance(for_changes_.front());
-  if (now > began) rounds_.on_slice(began, now);
+  for (; now - began < Rounds::kSlice && rounds.take(!connections.empty()); now = Clock::now())
+    advance(connections.front());
+  if (now > began) rounds.on_slice(began, now);
 }
 
 void Worker::take_arrivals() {
@@ -187,6 +208,7 @@ void Worker::advance(Connection& connection) {
     case Wait::channel: return move(connection, for_channel_);
     case Wait::background: return move(connection, for_background_);
     case Wait::changes: return move(connection, for_changes_);
+    case Wait::match: return move(connection, for_match_);
     case Wait::removal: connection.list->erase(connection.place);
   }
 }
@@ -206,8 +228,8 @@ void Worker::retry_some() {
 
 std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& wanted) {
   std::vector<Connection*> found;
-  for (Connections* list :
-       {&ready_, &for_event_, &for_progress_, &for_later_, &for_channel_, &for_background_, &for_changes_}) {
+  for (Connections* list : {&ready_, &for_event_, &for_progress_, &for_later_, &for_channel_,
+                            &for_background_, &for_changes_, &for_match_}) {
     for (Connection& connection : *list) {
       if (wanted(connection)) found.push_back(&connection);
     }
@@ -231,6 +253,7 @@ void Worker::keep_house() {
   context_.services.audit.catch_up();
   for (Connection& connection : for_event_) connection.look_for_progress();
   context_.desk.tail.tidy();
+  context_.desk.sorter.tidy();
   evict_hoarders();
 }
 

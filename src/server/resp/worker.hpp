@@ -30,6 +30,9 @@ class Worker {
   void advance_some(Connections& connections, std::size_t most = SIZE_MAX);
   void retry_some();
   void serve_consumers();
+  void go_round(Rounds& rounds, Connections& connections);
+  bool has_consumers() const { return !for_changes_.empty() || !for_match_.empty(); }
+  bool is_serving_consumers() const;
   void close_removed_users();
   void keep_house();
   void evict_hoarders();
@@ -51,7 +54,10 @@ class Worker {
   Connections for_channel_;
   Connections for_background_;
   Connections for_changes_;
-  Rounds rounds_;
+  Connections for_match_;
+  Rounds rounds_;           // Of `for_changes_`.
+  Rounds quiet_rounds_;     // Of `for_match_`, for the waits that run out, and for a node that goes stale.
+  bool has_match_ = false;  // Since the last round began.
 
   Instant awake_since_;  // Before the last look at the sockets, or after it if it could sleep.
   Instant last_traffic_;
