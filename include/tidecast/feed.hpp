@@ -95,6 +95,10 @@ class Mirror : public ReadForms<Mirror> {
   using ReadForms::read_ranges_after;
   using ReadForms::read_records_after;
 
+  // As a Reader's. Each reading has its own number or refusal, and all of them share one wait.
+  [[nodiscard]] std::span<const Reading> read_batch(std::span<const Query> queries);
+  [[nodiscard]] std::span<const FieldReading> read_fields_batch(std::span<const FieldQuery> queries);
+
   // As Reader::list(), but a cursor holds only for this mirror, and until that starts again from a
   // snapshot. An empty prefix gives all the keys that it has.
   [[nodiscard]] Listing list(std::string_view prefix, ListCursor cursor);

@@ -23,6 +23,7 @@ class CellStack {
     return top();
   }
 
+  bool next_pop_unmaps() const { return spare_.data() && chunks_.back().used == cell_bytes_; }
   void pop() {
     --cells_;
     chunks_.back().used -= cell_bytes_;

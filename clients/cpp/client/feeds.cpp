@@ -30,18 +30,15 @@ struct SharedMirror {
 };
 
 struct MirrorCaller {
-  auto results() { return std::array{&values}; }
+  auto results() { return std::array{&values.block}; }
 
   std::vector<Range> ranges;
-  client::ResultBlock values;
+  client::MirrorResults values;
   layouts::FieldReader fields;
-  Reading last;
 };
 
-layouts::FieldReader::Read ranges_of(Mirror& mirror, MirrorCaller& caller) {
-  return [&](std::span<const Query> one) {
-    return std::span(&(caller.last = mirror.read_ranges_after(one.front().after, one.front().ranges)), 1);
-  };
+layouts::FieldReader::Read ranges_of(Mirror& mirror) {
+  return [&mirror](std::span<const Query> queries) { return mirror.read_batch(queries); };
 }
 
 template <class T>
@@ -97,23 +94,35 @@ Reading Mirror::read_after(SequenceNumber sequence, Keys keys) {
 }
 
 Reading Mirror::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
-  state_->shared->owner.claim();
-  return state_->shared->show(state_->shared->copy.read(state_->callers.mine().values, sequence, ranges));
+  const Query query{ranges, sequence};
+  return read_batch({&query, 1}).front();
+}
+
+std::span<const Reading> Mirror::read_batch(std::span<const Query> queries) {
+  SharedMirror& shared = *state_->shared;
+  shared.owner.claim();
+  const std::span<const Reading> readings = shared.copy.read(state_->callers.mine().values, queries);
+  for (const Reading& reading : readings) shared.show(reading);
+  return readings;
+}
+
+std::span<const FieldReading> Mirror::read_fields_batch(std::span<const FieldQuery> queries) {
+  return state_->callers.mine().fields.read_fields(queries, ranges_of(*this));
 }
 
 FieldReading Mirror::read_fields_after(SequenceNumber sequence, Fields fields) {
   MirrorCaller& caller = state_->callers.mine();
-  return caller.fields.read_fields(sequence, fields, ranges_of(*this, caller));
+  return caller.fields.read_fields(sequence, fields, ranges_of(*this));
 }
 
 RecordReading Mirror::read_records_after(SequenceNumber sequence, Keys keys) {
   MirrorCaller& caller = state_->callers.mine();
-  return caller.fields.read_records(sequence, keys, ranges_of(*this, caller));
+  return caller.fields.read_records(sequence, keys, ranges_of(*this));
 }
 
 Listing Mirror::list(std::string_view prefix, ListCursor cursor) {
   state_->shared->owner.claim();
-  return state_->shared->show(state_->shared->copy.list(state_->callers.mine().values, prefix, cursor));
+  return state_->shared->show(state_->shared->copy.list(state_->callers.mine().values.block, prefix, cursor));
 }
 
 void Mirror::save() {

@@ -26,12 +26,16 @@ class NumbersShown {
   void on_discarded(std::uint64_t number);
 
  private:
-  std::atomic<std::uint64_t> highest_ = 0, last_acknowledged_ = 0;
-  mutable std::mutex mutex_;  // Of all changes.
+  void file(std::uint64_t next = 0) const;
+
+  std::atomic<std::uint64_t> highest_ = 0;
+  // The highest of one stretch that is not yet in `acknowledged_`, and the last that was put there.
+  mutable std::atomic<std::uint64_t> unfiled_ = 0, last_filed_ = 0;
+  mutable std::mutex mutex_;  // Of the rest.
   NumbersRead read_;
   // Those that no read has checked. Only a promotion discards one, and then also the later ones in its
   // stretch of kLeastPromotionGap. So the highest of each stretch stands for the rest.
-  std::map<std::uint64_t, std::uint64_t> acknowledged_;
+  mutable std::map<std::uint64_t, std::uint64_t> acknowledged_;
 };
 
 }  // namespace tidecast::client

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <csignal>
@@ -57,7 +58,9 @@ class PerThread {
   T& mine() {
     // Unlike a thread's id or an object's address, these numbers are never used again.
     thread_local const std::uint64_t thread = ++numbers;
-    thread_local std::pair<std::uint64_t, T*> last_used;
+    // Several, so that a thread which takes turns among a few objects needs no lock.
+    thread_local std::array<std::pair<std::uint64_t, T*>, 16> lately_used;
+    auto& last_used = lately_used[number_ % lately_used.size()];
     all_->owner.claim();
     if (!last_used.second || last_used.first != number_)
       last_used = {number_, &find(is_session_ ? 0 : thread)};

@@ -30,6 +30,15 @@ class ResultBlock {
     std::uninitialized_value_construct(items.begin(), items.end());
     return items;
   }
+  // The same for results of mixed sizes. It keeps a few pages that are too large, unless none of the next
+  // results needs them either.
+  template <class Item>
+  std::span<Item> reuse(std::size_t count, std::size_t bytes) {
+    const std::size_t size = count * sizeof(Item) + bytes;
+    if (size > size_ || size >= size_ / 2) reuses_left_ = kReuses;
+    const bool keeps = size <= size_ && size_ <= kMostReusedBytes && --reuses_left_ > 0;
+    return make<Item>(count, keeps ? size_ - count * sizeof(Item) : bytes);
+  }
   // Where that room is.
   template <class Item>
   static char* room_after(std::span<Item> items) {
@@ -64,8 +73,12 @@ class ResultBlock {
   }
 
  private:
+  static constexpr std::size_t kMostReusedBytes = 16 * 1024;
+  static constexpr int kReuses = 1000;
+
   Bytes bytes_;
   std::size_t size_ = 0;
+  int reuses_left_ = 0;
 };
 
 }  // namespace tidecast::client

@@ -54,7 +54,23 @@ std::optional<std::string_view> ValueMap::value(std::string_view key) const {
   return entry ? std::optional(entry->value()) : std::nullopt;
 }
 
+// A cell stays mapped while the gate is open, but it may hold anything. So the sizes are used only if the
+// entry has not been touched.
+std::optional<std::string_view> ValueMap::glimpse(std::uint64_t hash, std::string_view key,
+                                                  std::uint64_t number) const {
+  std::optional<std::string_view> value;
+  shard_of(hash).probe_racing(hash, [&](const Entry& entry) {
+    const std::uint32_t key_size = glance(entry.key_size), value_size = glance(entry.value_size);
+    if (!gate_->holds(hash, number)) return true;
+    const std::string_view own_key(reinterpret_cast<const char*>(&entry + 1), key_size);
+    if (equals_racing(own_key, key)) value.emplace(own_key.end(), value_size);
+    return value.has_value();
+  });
+  return value;
+}
+
 bool ValueMap::apply(std::uint64_t hash, const Change& change) {
+  mark(hash);
   Slot& slot = slot_of(hash, change.key);
   if (change.kind == Change::Kind::put) {
     put(hash, slot, change);
@@ -76,9 +92,12 @@ CellStack& ValueMap::stack_for(std::size_t bytes) {
 void ValueMap::release(Entry& entry) {
   CellStack& stack = stack_for(entry.bytes());
   if (const auto* const top = reinterpret_cast<const Entry*>(stack.top()); top != &entry) {
-    slot_of(hash(top->key()), top->key()).entry = &entry;
+    const std::uint64_t moved = hash(top->key());
+    mark(moved);
+    slot_of(moved, top->key()).entry = &entry;
     std::memcpy(&entry, top, top->bytes());
   }
+  const ReadGate::Closed closed(stack.next_pop_unmaps() ? gate_ : nullptr);
   stack.pop();
 }
 
@@ -107,14 +126,16 @@ void ValueMap::remove(Slot& slot) {
   const std::size_t mask = shard.mask();
   std::size_t gap = &slot - shard.slots.data();
   for (std::size_t at = (gap + 1) & mask; shard.slots[at].entry; at = (at + 1) & mask) {
-    if (((at - shard.home(shard.slots[at].hash)) & mask) >= ((at - gap) & mask))
-      shard.slots[std::exchange(gap, at)] = shard.slots[at];
+    if (((at - shard.home(shard.slots[at].hash)) & mask) < ((at - gap) & mask)) continue;
+    mark(shard.slots[at].hash);
+    shard.slots[std::exchange(gap, at)] = shard.slots[at];
   }
   shard.slots[gap] = {};
   release(removed);
 }
 
 void ValueMap::resize(Shard& shard, std::size_t slots) {
+  const ReadGate::Closed closed(gate_);
   Tier& tier = tiers_[std::countr_zero(slots)];
   if (!tier.slots)
     tier.slots.reset(static_cast<Slot*>(allocate_pages(shards_.size() * slots * sizeof(Slot))));

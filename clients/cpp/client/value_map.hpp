@@ -7,12 +7,14 @@
 
 #include "base/prefetch.hpp"
 #include "client/cell_stack.hpp"
+#include "client/read_gate.hpp"
 #include "tidecast/feed.hpp"
 
 namespace tidecast::client {
 
 // Keys and values in this process's memory. Unlike a standard map, it lets its user overlap the cache misses
-// of many keys, grows a small part at a time, and can be scanned while it changes.
+// of many keys, grows a small part at a time, and can be scanned, and read by other threads, while it
+// changes.
 class ValueMap {
  public:
   // Its key and its value follow it.
@@ -47,6 +49,16 @@ class ValueMap {
     return shard_of(hash).probe(hash, [](const Entry&) { return true; }).entry;
   }
 
+  // From now on, other threads may call hash(), home() and these two while they hold a pass.
+  void share(ReadGate& gate) { gate_ = &gate; }
+  // Its bytes may be read, but it means nothing unless the gate then says that the key holds at `number`.
+  std::optional<std::string_view> glimpse(std::uint64_t hash, std::string_view key,
+                                          std::uint64_t number) const;
+  // As guess().
+  const Entry* glimpse(std::uint64_t hash) const {
+    return shard_of(hash).probe_racing(hash, [](const Entry&) { return true; });
+  }
+
  private:
   static constexpr int kShardBits = 8;
 
@@ -64,6 +76,12 @@ class ValueMap {
       for (std::size_t at = home(hash);; at = (at + 1) & mask()) {
         Slot& slot = slots[at];
         if (!slot.entry || (slot.hash == hash && is_wanted(*slot.entry))) return slot;
+      }
+    }
+    const Entry* probe_racing(std::uint64_t hash, auto is_wanted) const {
+      for (std::size_t at = home(hash);; at = (at + 1) & mask()) {
+        const Entry* const entry = glance(slots[at].entry);
+        if (!entry || (glance(slots[at].hash) == hash && is_wanted(*entry))) return entry;
       }
     }
 
@@ -84,12 +102,16 @@ class ValueMap {
   Slot& slot_of(std::uint64_t hash, std::string_view key) const {
     return shard_of(hash).probe(hash, [&](const Entry& entry) { return entry.key() == key; });
   }
+  void mark(std::uint64_t hash) {
+    if (gate_) gate_->mark(hash);
+  }
   CellStack& stack_for(std::size_t bytes);
   void release(Entry& entry);
   void put(std::uint64_t hash, Slot& slot, const Change& change);
   void remove(Slot& slot);
   void resize(Shard& shard, std::size_t slots);
 
+  ReadGate* gate_ = nullptr;
   const std::uint64_t seed_;                 // So that no writer can choose keys that collide.
   std::array<Tier, 64 - kShardBits> tiers_;  // By the logarithm of that size.
   std::array<Shard, 1 << kShardBits> shards_;
