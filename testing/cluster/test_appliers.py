@@ -31,9 +31,11 @@ def test_configure_deals_out_the_cores_that_it_is_given(tmp_path):
     assert settings(0)["applier_cores"] == settings(0)["sequencer_cores"] == [6, 8]
     assert settings(0)["clients"]["threads"] == 2 and "listen" in settings(0)["clients"]
     assert settings(5)["applier_cores"] == [4, 5] and settings(5)["background_cores"] == [2, 6, 7, 8]
-    assert "sender_core" not in settings(0)
+    assert "sender_cores" not in settings(0)
     assert configure("2,3,4,5,6,7,8,9,10").returncode == 0
-    assert settings(0)["sender_core"] == 10 and "sender_core" not in settings(5)
+    assert settings(0)["sender_cores"] == [10] and "sender_cores" not in settings(5)
+    assert configure(",".join(map(str, range(2, 22)))).returncode == 0
+    assert len(settings(0)["sender_cores"]) == 2
 
 
 def test_every_count_gives_the_same_answers_and_takes_the_same_table_back(start_lab):

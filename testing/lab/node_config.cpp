@@ -92,7 +92,7 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
     set("storage.largest_share", "1GiB");  // The voters share a disk, which has other uses.
     set("storage.cores", to_array(placement.log_cores));
     if (!placement.sequencer_cores.empty()) set("sequencer_cores", to_array(placement.sequencer_cores));
-    if (placement.sender_core) set("sender_core", *placement.sender_core);
+    if (!placement.sender_cores.empty()) set("sender_cores", to_array(placement.sender_cores));
     set("clients.cores", to_array(placement.client_cores));
     set("clients.threads", std::max<int>(1, std::ssize(placement.client_cores)));
   } else {

@@ -26,7 +26,7 @@ struct Placement {
   std::vector<Worker> workers;
   std::vector<int> client_cores;     // Shared by the voters, of which only the primary is busy.
   std::vector<int> sequencer_cores;  // The same.
-  std::optional<int> sender_core;    // The same.
+  std::vector<int> sender_cores;     // The same.
   std::vector<int> log_cores;
   std::vector<int> spare_cores;
   std::array<std::vector<int>, kVoters> applier_cores;

@@ -35,7 +35,7 @@ void expect_sound(const Placement& placement, const std::vector<NodeId>& nodes) 
                                          placement.background_cores.end());
   used.insert(placement.client_cores.begin(), placement.client_cores.end());
   for (const int core : placement.sequencer_cores) seats.push_back({core, placement.idle});
-  if (placement.sender_core) seats.push_back({placement.sender_core, placement.idle});
+  for (const int core : placement.sender_cores) seats.push_back({core, placement.idle});
   for (const Seat& seat : seats) used.insert(seat.core);
   for (const Seat& seat : seats) {
     EXPECT_TRUE(seat.idle != Idle::spin || used.count(seat.core) == 1) << "a spinning thread shares its core";
@@ -106,10 +106,10 @@ TEST(Placement, CatchUpTakesTheLogsCoreOnlyWhereItIsShortOfOthers) {
               ElementsAre(1, 0));
 }
 
-TEST(Placement, SeveralSequencersGetASender) {
-  EXPECT_FALSE(place(first<NodeId>(5), {.cores = first<int>(32)}).sender_core);
+TEST(Placement, SeveralSequencersGetASenderAndASealer) {
+  EXPECT_TRUE(place(first<NodeId>(5), {.cores = first<int>(32)}).sender_cores.empty());
   const Placement placement = place(first<NodeId>(5), {.cores = first<int>(32), .sequencer_cores = 3});
-  EXPECT_TRUE(placement.sender_core);
+  EXPECT_EQ(placement.sender_cores.size(), 2);
   expect_sound(placement, first<NodeId>(5));
 }
 

@@ -12,8 +12,8 @@ enum class Job : std::uint8_t { background, node, clients, log, table, sender };
 using enum Job;
 
 // Each further core goes to the job that would otherwise limit the writes. The rest are for the background.
-constexpr std::array kOfVoter{background, node,  clients, log,     table,   clients,
-                              table,      table, sender,  clients, clients, table};
+constexpr std::array kOfVoter{background, node,   clients, log,     table, clients, table,
+                              table,      sender, clients, clients, table, sender};
 constexpr std::array kOfReplica{background, node, table, table};
 
 }  // namespace
@@ -32,7 +32,7 @@ toml::table deal_cores(std::span<const int> cores, bool is_voter) {
                        {"applier_cores", dealt[table]}};
   if (!is_voter) return settings;
   settings.insert("sequencer_cores", dealt[table]);  // A voter never decides and applies at once.
-  if (!dealt[sender].empty()) settings.insert("sender_core", dealt[sender].front());
+  if (!dealt[sender].empty()) settings.insert("sender_cores", dealt[sender]);
   settings.insert("storage", toml::table{{"cores", dealt[log]}});
   settings.insert("clients", toml::table{{"cores", dealt[clients]},
                                          {"threads", std::max<std::int64_t>(std::ssize(dealt[clients]), 1)}});

@@ -5,17 +5,11 @@
 #include <optional>
 #include <vector>
 
-#include "frame/cipher.hpp"
 #include "frame/header.hpp"
 #include "frame/replay_window.hpp"
+#include "frame/sealer.hpp"
 
 namespace tidecast::frame {
-
-// Of one incarnation's frames.
-struct Ciphers {
-  Cipher shared;
-  std::optional<Tagger> voters;  // For the second tag, if both ends are voters.
-};
 
 // What authentic frames have shown about one node number: its recent incarnations, and where to reach it.
 //
@@ -29,8 +23,8 @@ class Contact {
 
   struct Session {
     Incarnation incarnation;
-    Ciphers ciphers;
-    std::optional<std::uint16_t> key_id;  // Of the cluster key behind `ciphers`. Empty if that may be gone.
+    Sealer sealer;
+    std::optional<std::uint16_t> key_id;  // Of the cluster key behind `sealer`. Empty if that may be gone.
     ReplayWindow broadcasts, unicasts;
     std::uint64_t next_broadcast = 0;  // One above the highest serial number.
 
@@ -44,9 +38,9 @@ class Contact {
   }
 
   // Forgets the incarnation that has been silent longest, if there is no room.
-  Session* add(Incarnation incarnation, Ciphers ciphers, std::uint16_t key_id) {
+  Session* add(Incarnation incarnation, Sealer sealer, std::uint16_t key_id) {
     if (sessions_.size() == kIncarnations) sessions_.pop_back();
-    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(ciphers), key_id}))
+    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(sealer), key_id}))
         .get();
   }
 

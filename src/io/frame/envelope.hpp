@@ -5,6 +5,7 @@
 
 #include "frame/keys.hpp"
 #include "frame/message.hpp"
+#include "frame/sealer.hpp"
 
 namespace tidecast::frame {
 
@@ -32,10 +33,16 @@ class Envelope {
   // For the frames that it seals from now on. It learns addresses only from those of the same cluster.
   void set_affiliation(const Affiliation& affiliation);
 
-  // Builds a frame whose body is `head` then `tail`, for each side that has room given. Returns its size.
-  std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, const std::array<MutableBytes, kSides>& out);
+  // A frame for each side, whose body is `head` then `tail`. Each has a nonce that no other call gives.
+  std::array<Letter, kSides> address(NodeId to, Kind kind, Bytes head, Bytes tail);
+  // Before the keys change. Another thread can do the same, with a Sealer of secrets().
+  void seal(const Letter& letter, MutableBytes out);
+  const std::shared_ptr<const Secrets>& secrets() const;
+  // Both steps, for the first side. Returns the frame's size.
   std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, MutableBytes out) {
-    return seal(to, kind, head, tail, {out, MutableBytes()});
+    const Letter letter = address(to, kind, head, tail).front();
+    seal(letter, out);
+    return letter.frame_size();
   }
   // Empty if the frame is rejected, is for another node, is this incarnation's own, or came on the other side
   // already. The body is valid until the next call.

@@ -91,25 +91,42 @@ std::optional<frame::Message> Arbiter::open(Instant now, Side& side) {
   return message;
 }
 
-void Arbiter::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) {
-  std::array<MutableBytes, frame::kSides> rooms{};
-  for (Side& side : sides_) {
+void Arbiter::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail, bool lends_tail) {
+  const auto letters = envelope_.address(to, kind, head, tail);
+  for (const Side& side : sides_) {
     Link* link = side.link;
-    const bool fits = link && head.size() + tail.size() <= frame::max_body(link->mtu());
-    if (fits) rooms[side.number] = link->reserve();
-    oversized_ += link && !fits;
-  }
-  const std::size_t size = envelope_.seal(to, kind, head, tail, rooms);
-  for (Side& side : sides_) {
-    if (!rooms[side.number].empty()) side.link->queue(size);
+    if (link == nullptr) continue;
+    const frame::Letter& letter = letters[side.number];
+    if (letter.header.body_size > frame::max_body(link->mtu())) {
+      oversized_++;
+      link->recall();  // It would not count this frame.
+    } else if (!lends_tail || !link->lend(letter, envelope_.secrets())) {
+      envelope_.seal(letter, link->reserve());
+      link->queue(letter.frame_size());
+    }
   }
   has_unflushed_ = true;
 }
 
 void Arbiter::flush() {
   if (!std::exchange(has_unflushed_, false)) return;
-  for (Side& side : sides_) {
-    if (side.link) side.link->flush();
+  for (const Side& side : sides_) {
+    if (!side.link) continue;
+    side.link->flush();
+    has_unflushed_ |= side.link->has_unsent();
+  }
+}
+
+bool Arbiter::is_backed_up() const {
+  if (!has_unflushed_) return false;
+  std::uint8_t backed_up = 0;
+  for (const Side& side : sides_) backed_up |= (side.link && side.link->is_backed_up()) << side.number;
+  return backed_up != 0 && (backed_up | dead_sides()) == (1 << sides_.size()) - 1;
+}
+
+void Arbiter::recall() {
+  for (const Side& side : sides_) {
+    if (side.link) side.link->recall();
   }
 }
 

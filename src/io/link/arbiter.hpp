@@ -43,8 +43,13 @@ class Arbiter {
   }
 
   // Frames may wait until flush().
-  void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail);
+  void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail, bool lends_tail = false);
   void flush();
+  // These mean what they do in Link. It is backed up only if each side that is not dead is, so a slow side
+  // loses frames, and holds up no other.
+  bool has_unsent() const { return has_unflushed_; }
+  bool is_backed_up() const;
+  void recall();
 
   // After a receive() that found nothing: sleep until one of these is readable, or until wakeup(). Some are
   // -1.

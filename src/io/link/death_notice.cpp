@@ -20,9 +20,7 @@ void DeathNotice::seal(const frame::Keyring& keys, const Sender& sender) {
     if (const auto& group = sides_[side].multicast) envelope.set_group(mac_of_group(*group));
     copies->push_back({{AF_PACKET, frame::kEtherTypeBigEndian, interface->index},
                        Buffer(frame::frame_size(sender.node, 0))});
-    std::array<MutableBytes, frame::kSides> rooms{};
-    rooms[side] = copies->back().frame;
-    envelope.seal(kEveryone, frame::Kind::death, {}, {}, rooms);
+    envelope.seal(envelope.address(kEveryone, frame::Kind::death, {}, {})[side], copies->back().frame);
   }
   copies_.set(std::move(copies));
 }

@@ -21,8 +21,8 @@ std::unique_ptr<Link> open(const Options& options) {
   const Interface interface = find_interface(options.type, options.interface);
   auto link = options.type == Type::xdp ? open_xdp(interface, options.ring_frames)
                                         : open_packet(interface, options.ring_frames);
-  if (!options.sender_core) return link;
-  return with_sender(std::move(link), open_outlet(interface), *options.sender_core);
+  if (options.sender_cores.empty()) return link;
+  return with_senders(std::move(link), open_outlet(interface), options.sender_cores);
 }
 
 }  // namespace tidecast::link

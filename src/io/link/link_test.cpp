@@ -31,7 +31,7 @@ TEST_P(Traffic, CarriesFramesUpToItsMtuBothWays) {
       send_frame(*far, frame);
       ASSERT_EQ(next_frame(*near), frame) << mtu;
     }
-    EXPECT_EQ(near->ring_drops() + near->send_drops(), 0);
+    EXPECT_EQ(near->ring_drops() + near->sending().drops, 0);
   }
 }
 
@@ -144,13 +144,46 @@ TEST_P(Traffic, OutlivesEitherEndGoingDown) {
     for (int flushes = 0; flushes < 10; ++flushes) near->flush();
     std::size_t late = 0;
     while (!far->receive().empty()) ++late;
-    EXPECT_EQ(late + near->send_drops(), kFrames) << end;
+    EXPECT_EQ(late + near->sending().drops, kFrames) << end;
 
     send_frame(*near, numbered_frame(kFrames));
     EXPECT_EQ(next_frame(*far), numbered_frame(kFrames)) << end;
     send_frame(*far, numbered_frame(kFrames));
     EXPECT_EQ(next_frame(*near), numbered_frame(kFrames)) << end;
   }
+}
+
+using PacketTraffic = OnEachType;
+INSTANTIATE_TEST_SUITE_P(Links, PacketTraffic, testing::Values(Type::packet),
+                         testing::PrintToStringParamName());
+
+// The socket's buffer fills first, or the device does.
+TEST_P(PacketTraffic, ABurstWaitsForASlowWire) {
+  constexpr std::size_t kFrames = 100;
+  for (const std::string_view held : {"8m", "100k"}) {
+    enter_network_namespace();
+    lay_wire("20mbit", held);
+    const auto near = plug("near"), far = plug("far");
+    for (std::size_t number = 0; number < kFrames; ++number) queue_frame(*near, numbered_frame(number, 9000));
+    for (near->flush(); near->has_unsent(); near->flush()) ASSERT_TRUE(near->is_backed_up());
+    ASSERT_EQ(near->sending().drops, 0) << held;
+    for (std::size_t number = 0; number < kFrames; ++number)
+      ASSERT_EQ(next_frame(*far), numbered_frame(number, 9000)) << held;
+  }
+}
+
+TEST_P(PacketTraffic, AStuckWireLosesTheOldestFramesAndCountsThem) {
+  constexpr std::size_t kFrames = 1000;
+  lay_wire("8bit", "8m");
+  const auto near = plug("near"), far = plug("far");
+  for (std::size_t number = 0; number < kFrames; ++number) send_frame(*near, numbered_frame(number, 9000));
+  EXPECT_TRUE(near->is_backed_up());
+  EXPECT_GT(near->sending().drops, 0);
+  ASSERT_EQ(std::system("/sbin/tc qdisc del dev wire root"), 0);
+  while (near->has_unsent()) near->flush();
+  Buffer last;
+  for (Bytes frame; !(frame = far->receive()).empty();) last.assign(frame.begin(), frame.end());
+  EXPECT_EQ(last, numbered_frame(kFrames - 1, 9000));
 }
 
 // The word in which the kernel shows how many frames it has taken from an xdp link's send ring.
@@ -178,7 +211,7 @@ TEST_P(XdpTraffic, QueuesBehindABacklogWhoseSlotsAreNotYetShownFree) {
   const auto near = plug("near"), far = plug("far");
   for (std::size_t round = 1; round <= 3; ++round) {
     ip("link set near down");
-    const std::uint32_t sent_before = (round - 1) * kFrames - near->send_drops();
+    const std::uint32_t sent_before = (round - 1) * kFrames - near->sending().drops;
     for (std::size_t number = 0; number < kFrames; ++number) queue_frame(*near, numbered_frame(number));
     ip("link set near up");
     for (int flushes = 0; flushes < 10; ++flushes) near->flush();
@@ -186,7 +219,7 @@ TEST_P(XdpTraffic, QueuesBehindABacklogWhoseSlotsAreNotYetShownFree) {
     for (Bytes frame; !(frame = far->receive()).empty(); ++late)
       ASSERT_EQ(Buffer(frame.begin(), frame.end()), numbered_frame(late));
     ASSERT_GT(late, 0);
-    ASSERT_EQ(sent_before + late + near->send_drops(), round * kFrames);
+    ASSERT_EQ(sent_before + late + near->sending().drops, round * kFrames);
     shown_as_taken(*near) = sent_before;
   }
 }

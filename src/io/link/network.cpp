@@ -38,10 +38,10 @@ std::uint64_t Network::ring_drops() const {
   return drops;
 }
 
-std::uint64_t Network::send_drops() const {
-  std::uint64_t drops = oversized();
-  for (const Port& port : ports_) drops += port.send_drops();
-  return drops;
+Sending Network::sending() const {
+  Sending all{oversized()};
+  for (const Port& port : ports_) all = all + port.sending();
+  return all;
 }
 
 }  // namespace tidecast::link

@@ -22,7 +22,7 @@ class Network : public Arbiter {
   }
 
   std::uint64_t ring_drops() const;
-  std::uint64_t send_drops() const;
+  Sending sending() const;
 
  private:
   void refresh();

@@ -2,6 +2,8 @@
 
 #include <linux/filter.h>
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -18,6 +20,8 @@ namespace {
 constexpr std::size_t kMaxBlockBytes = 128 << 10;
 // The kernel puts a frame's payload this far into its slot.
 constexpr std::size_t kPayloadOffset = TPACKET_ALIGN(TPACKET2_HDRLEN + 16);
+// Far more than wait while a primary heeds is_backed_up().
+constexpr std::size_t kMostUnsent = 128;
 
 Fd open_socket() {
   // Protocol 0 receives nothing, so no other interface's frame enters the ring before bind().
@@ -28,23 +32,97 @@ Fd open_socket() {
   fail_errno("cannot open a packet socket");
 }
 
+template <class T>
+void set_option(int socket, int option, const T& value, const char* what, const Interface& interface) {
+  if (::setsockopt(socket, SOL_PACKET, option, &value, sizeof value) != 0)
+    fail_errno("cannot set up the {} of a packet socket on {}", what, interface.name);
+}
+
+void bind_to(int socket, const Interface& interface, std::uint16_t received_type) {
+  const sockaddr_ll address{
+      .sll_family = AF_PACKET, .sll_protocol = received_type, .sll_ifindex = interface.index};
+  if (::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    fail_errno("cannot bind a packet socket to {}", interface.name);
+}
+
+class PacketOutlet final : public Outlet {
+ public:
+  explicit PacketOutlet(const Interface& interface) {
+    // So that no frame waits behind a catch-up's TCP segments.
+    set_option(fd(), PACKET_QDISC_BYPASS, 1, "qdisc bypass", interface);
+    for (std::size_t i = 0; i < kBatchFrames; ++i)
+      messages_[i].msg_hdr = {.msg_iov = &frames_[i], .msg_iovlen = 1};
+  }
+
+  int fd() const { return socket_.get(); }
+
+  std::size_t send(std::span<const Bytes> frames) override {
+    require(frames.size() <= kBatchFrames, "a batch fits its call");
+    for (std::size_t i = 0; i < frames.size(); ++i)
+      frames_[i] = {const_cast<std::byte*>(frames[i].data()), frames[i].size()};
+    patience_.begin();
+    std::size_t done = 0;
+    while (done < frames.size()) {
+      int sent = call(done, frames.size());
+      if (sent < 0 && errno == ENETDOWN) {
+        clear_old_error();
+        sent = call(done, frames.size());
+      }
+      if (sent > 0) {
+        done += sent;
+        patience_.on_sent();
+      } else if (const int error = errno; error == EAGAIN || (error == ENOBUFS && is_device_busy())) {
+        break;
+      } else if (!patience_.waits_out(error)) {
+        ++drops_;
+        ++done;
+      }
+    }
+    return done;
+  }
+
+ private:
+  // How many frames left, or -1. A lone frame, the usual case, spares the kernel reading a message header.
+  int call(std::size_t first, std::size_t end) {
+    if (end - first > 1) return ::sendmmsg(fd(), &messages_[first], end - first, 0);
+    return ::send(fd(), frames_[first].iov_base, frames_[first].iov_len, 0) < 0 ? -1 : 1;
+  }
+
+  // It still holds frames of this socket. One without carrier gives the same error as a full one, but holds
+  // none.
+  bool is_device_busy() const {
+    int bytes = 0;
+    return ::ioctl(fd(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+  }
+
+  // An interface that goes down leaves an error on the socket. Until it is read, it wakes every poll() and
+  // fails the next send, even if the interface is up again.
+  void clear_old_error() const {
+    int error = 0;
+    socklen_t size = sizeof error;
+    ::getsockopt(fd(), SOL_SOCKET, SO_ERROR, &error, &size);
+  }
+
+  const Fd socket_ = open_socket();
+  std::array<iovec, kBatchFrames> frames_{};
+  std::array<mmsghdr, kBatchFrames> messages_{};
+  SendPatience patience_;
+};
+
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): receiving and sending have their own lines.
 class PacketLink final : public Link {
  public:
-  PacketLink(const Interface& interface, std::size_t ring_frames, std::uint16_t received_type)
-      : interface_(interface), socket_(open_socket()) {
+  PacketLink(const Interface& interface, std::size_t ring_frames)
+      : interface_(interface),
+        outlet_(interface),
+        stride_(round_up(max_frame(), kCacheLine)),
+        unsent_(kMostUnsent * stride_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS) {
     // Version 3 would hold frames back until a block fills or a millisecond passes.
-    set_option(PACKET_VERSION, int{TPACKET_V2}, "ring version");
-    // So that no frame waits behind a catch-up's TCP segments.
-    set_option(PACKET_QDISC_BYPASS, 1, "qdisc bypass");
+    set_option(fd(), PACKET_VERSION, int{TPACKET_V2}, "ring version", interface);
     keep_out_other_vlans();
     map_ring(ring_frames);
-    lay_out_batch();
-
-    const sockaddr_ll address{
-        .sll_family = AF_PACKET, .sll_protocol = received_type, .sll_ifindex = interface.index};
-    if (::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
-      fail_errno("cannot bind a packet socket to {}", interface.name);
+    std::fill_n(unsent_.data(), kBatchFrames * stride_, std::byte{});  // Takes the pages that most links use.
+    bind_to(fd(), interface, frame::kEtherTypeBigEndian);
   }
 
   Bytes receive() override {
@@ -57,36 +135,34 @@ class PacketLink final : public Link {
     return {reinterpret_cast<const std::byte*>(slot) + slot->tp_mac, slot->tp_snaplen};
   }
 
-  MutableBytes reserve() override {
-    return {static_cast<std::byte*>(frames_[queued_].iov_base), max_frame()};
-  }
+  MutableBytes reserve() override { return {unsent_.data() + queued_ % kMostUnsent * stride_, max_frame()}; }
 
   void queue(std::size_t size) override {
     require(size <= max_frame(), "a frame fits its link");
-    frames_[queued_].iov_len = size;
-    if (++queued_ == kBatchFrames) flush();
+    sizes_[queued_++ % kMostUnsent] = size;
+    if (queued_ - sent_ >= kBatchFrames) flush();
+    if (queued_ - sent_ < kMostUnsent) return;
+    ++overflows_;
+    ++sent_;
   }
 
   void flush() override {
-    patience_.begin();
-    for (std::size_t done = 0; done < queued_;) {
-      int sent = send_from(done);
-      if (sent < 0 && errno == ENETDOWN) {
-        clear_old_error();
-        sent = send_from(done);
+    for (is_full_ = false; sent_ < queued_ && !is_full_;) {
+      const std::size_t count = std::min(queued_ - sent_, kBatchFrames);
+      for (std::size_t i = 0; i < count; ++i) {
+        const std::size_t slot = (sent_ + i) % kMostUnsent;
+        batch_[i] = {unsent_.data() + slot * stride_, sizes_[slot]};
       }
-      if (sent > 0) {
-        done += sent;
-        patience_.on_sent();
-      } else if (!patience_.waits_out(errno)) {
-        ++send_drops_;
-        ++done;
-      }
+      const std::size_t done = outlet_.send(std::span(batch_).first(count));
+      sent_ += done;
+      is_full_ = done < count;
     }
-    queued_ = 0;
+    if (!is_full_) sent_ = queued_ = 0;  // So the same few slots stay in the cache.
   }
 
-  int fd() const override { return socket_.get(); }
+  bool has_unsent() const override { return is_full_; }
+  Sending sending() const override { return {outlet_.drops() + overflows_}; }
+  int fd() const override { return outlet_.fd(); }
   frame::Mac mac() const override { return interface_.mac; }
   std::size_t mtu() const override { return interface_.mtu; }
 
@@ -104,12 +180,6 @@ class PacketLink final : public Link {
   }
 
   std::size_t max_frame() const { return frame::kEthernetHeaderBytes + mtu(); }
-
-  template <class T>
-  void set_option(int option, const T& value, const char* what) {
-    if (::setsockopt(fd(), SOL_PACKET, option, &value, sizeof value) != 0)
-      fail_errno("cannot set up the {} of a packet socket on {}", what, interface_.name);
-  }
 
   // The kernel strips a frame's VLAN tag and hands it to the untagged interface's sockets too: as a frame of
   // the VLAN's interface if there is one, and else as one for another host. Another VLAN's nodes never hear
@@ -137,7 +207,8 @@ class PacketLink final : public Link {
     const unsigned block_bytes = std::min(kMaxBlockBytes, round_up(ring_frames * slot_bytes, kPageBytes));
     const unsigned per_block = block_bytes / slot_bytes;
     const unsigned blocks = round_up(ring_frames, per_block) / per_block;
-    set_option(PACKET_RX_RING, tpacket_req{block_bytes, blocks, slot_bytes, blocks * per_block}, "ring");
+    set_option(fd(), PACKET_RX_RING, tpacket_req{block_bytes, blocks, slot_bytes, blocks * per_block}, "ring",
+               interface_);
     ring_ = Mapping(std::size_t{blocks} * block_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd());
     for (std::size_t block = 0; block < blocks; ++block)
       for (std::size_t slot = 0; slot < per_block; ++slot)
@@ -145,32 +216,8 @@ class PacketLink final : public Link {
             reinterpret_cast<tpacket2_hdr*>(ring_.data() + block * block_bytes + slot * slot_bytes));
   }
 
-  void lay_out_batch() {
-    const std::size_t stride = round_up(max_frame(), kCacheLine);
-    batch_ =
-        Mapping(kBatchFrames * stride, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE);
-    for (std::size_t i = 0; i < kBatchFrames; ++i) {
-      frames_[i].iov_base = batch_.data() + i * stride;
-      messages_[i].msg_hdr = {.msg_iov = &frames_[i], .msg_iovlen = 1};
-    }
-  }
-
-  // How many frames left, or -1. A lone frame, the usual case, spares the kernel reading a message header.
-  int send_from(std::size_t first) {
-    if (queued_ - first > 1) return ::sendmmsg(fd(), &messages_[first], queued_ - first, 0);
-    return ::send(fd(), frames_[first].iov_base, frames_[first].iov_len, 0) < 0 ? -1 : 1;
-  }
-
-  // An interface that goes down leaves an error on the socket. Until it is read, it wakes every poll() and
-  // fails the next send, even if the interface is up again.
-  void clear_old_error() {
-    int error = 0;
-    socklen_t size = sizeof error;
-    ::getsockopt(fd(), SOL_SOCKET, SO_ERROR, &error, &size);
-  }
-
   Interface interface_;
-  Fd socket_;
+  PacketOutlet outlet_;
 
   alignas(kCacheLine) Mapping ring_;
   std::vector<tpacket2_hdr*> slots_;
@@ -178,21 +225,24 @@ class PacketLink final : public Link {
   tpacket2_hdr* lent_ = nullptr;  // Holds the frame that receive() returned last.
   std::uint64_t ring_drops_ = 0;
 
-  alignas(kCacheLine) Mapping batch_;
-  std::array<iovec, kBatchFrames> frames_{};
-  std::array<mmsghdr, kBatchFrames> messages_{};
-  std::size_t queued_ = 0;
-  SendPatience patience_;
+  alignas(kCacheLine) const std::size_t stride_;
+  Mapping unsent_;  // A ring of the frames from `sent_` to `queued_`. If it fills, the oldest is dropped.
+  std::array<std::size_t, kMostUnsent> sizes_{};
+  std::array<Bytes, kBatchFrames> batch_;
+  std::uint64_t sent_ = 0, queued_ = 0, overflows_ = 0;
+  bool is_full_ = false;  // The device was, at the last flush.
 };
 
 }  // namespace
 
 std::unique_ptr<Link> open_packet(const Interface& interface, std::size_t ring_frames) {
-  return std::make_unique<PacketLink>(interface, ring_frames, frame::kEtherTypeBigEndian);
+  return std::make_unique<PacketLink>(interface, ring_frames);
 }
 
-std::unique_ptr<Link> open_outlet(const Interface& interface) {
-  return std::make_unique<PacketLink>(interface, 1, 0);
+std::unique_ptr<Outlet> open_outlet(const Interface& interface) {
+  auto outlet = std::make_unique<PacketOutlet>(interface);
+  bind_to(outlet->fd(), interface, 0);
+  return outlet;
 }
 
 }  // namespace tidecast::link

@@ -29,7 +29,8 @@ bool Port::take_news() {
   mac_ = news_.mac;
   if (news_.swaps_link) {
     past_ring_drops_ = ring_drops();
-    past_send_drops_ = send_drops();
+    if (link_) link_->recall();
+    past_sending_ = sending();
     link_.swap(news_.link);
   }
   has_news_.store(false, std::memory_order_release);

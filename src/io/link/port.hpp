@@ -37,7 +37,7 @@ class Port {
 
   // Totals over all the links that it has had. The first makes a system call.
   std::uint64_t ring_drops() const { return past_ring_drops_ + (link_ ? link_->ring_drops() : 0); }
-  std::uint64_t send_drops() const { return past_send_drops_ + (link_ ? link_->send_drops() : 0); }
+  Sending sending() const { return past_sending_ + (link_ ? link_->sending() : Sending{}); }
 
  private:
   struct News {
@@ -60,7 +60,8 @@ class Port {
   // The node's thread.
   std::unique_ptr<Link> link_;
   frame::Mac mac_{};
-  std::uint64_t past_ring_drops_ = 0, past_send_drops_ = 0;
+  std::uint64_t past_ring_drops_ = 0;
+  Sending past_sending_;
 
   // The port's thread.
   std::optional<Interface> opened_;

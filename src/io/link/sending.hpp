@@ -11,9 +11,9 @@ namespace tidecast::link {
 // As many as AF_XDP takes in one system call.
 constexpr std::size_t kBatchFrames = 32;
 
-// A burst can outrun a real wire, so one flush waits this long for a full send buffer to drain: less than a
-// repair would take, and far less than the staleness bound. A device without carrier refuses frames in
-// the same way, so once a wait has been in vain there is no other until a frame has left.
+// Others' frames can fill a device, so one flush waits this long for room: less than a repair would take, and
+// far less than the staleness bound. A device without carrier refuses frames in the same way, so once a wait
+// has been in vain there is no other until a frame has left.
 class SendPatience {
  public:
   void begin() {

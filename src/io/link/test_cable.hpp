@@ -34,6 +34,17 @@ inline void lay_cable(std::size_t mtu = 1500) {
   ip("link set far up");
 }
 
+// The same, but frames leave `near` at that rate. As in a NIC, they count against their socket's buffer until
+// they have left, and the device refuses more while it holds `held` bytes.
+inline void lay_wire(std::string_view rate, std::string_view held) {
+  ip("link add wire up mtu 9000 type veth peer name far mtu 9000");
+  ip("link set far up");
+  ip("link add near link wire up type macvlan mode passthru");
+  const auto shape =
+      fmt::format("/sbin/tc qdisc add dev wire root tbf rate {} burst 20k limit {}", rate, held);
+  if (std::system(shape.c_str()) != 0) fail("`{}` failed", shape);
+}
+
 // A broadcast frame whose every payload byte depends on `number`.
 inline Buffer numbered_frame(std::size_t number, std::size_t size = 64) {
   Buffer bytes(size);

@@ -1,5 +1,9 @@
 #include "link/threaded_link.hpp"
 
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <sys/socket.h>
+
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -7,8 +11,10 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/fd.hpp"
 #include "base/random.hpp"
 #include "base/threads.hpp"
+#include "link/arbiter.hpp"
 #include "link/test_cable.hpp"
 
 namespace tidecast::link {
@@ -17,7 +23,7 @@ namespace {
 class Sender : public OnEachType {
  protected:
   static std::unique_ptr<Link> plug_with_sender(const std::string& interface) {
-    return open({.type = GetParam(), .interface = interface, .sender_core = allowed_cores().front()});
+    return open({.type = GetParam(), .interface = interface, .sender_cores = {allowed_cores().front()}});
   }
 };
 INSTANTIATE_TEST_SUITE_P(Links, Sender, testing::Values(Type::packet, Type::xdp),
@@ -44,6 +50,7 @@ TEST_P(Sender, KeepsTheOrderWhicheverThreadSends) {
     send_frame(*far, frame(sent));
     ASSERT_EQ(next_frame(*near), frame(sent));
     while (received < sent) {
+      while (near->has_unsent()) near->flush();
       const Buffer next = next_frame(*far);
       ASSERT_FALSE(next.empty()) << "frame " << received << " is lost";
       const auto number = load<std::size_t>(&next[kNumberAt]);
@@ -72,9 +79,9 @@ TEST_P(Sender, CountsWhatTheDeviceRefuses) {
   const auto near = plug_with_sender("near");
   ip("link set far down");
   send_frame(*near, numbered_frame(1));
-  for (const Instant limit = Clock::now() + 10s; near->send_drops() == 0 && Clock::now() < limit;)
+  for (const Instant limit = Clock::now() + 10s; near->sending().drops == 0 && Clock::now() < limit;)
     std::this_thread::sleep_for(1ms);
-  EXPECT_EQ(near->send_drops(), 1);
+  EXPECT_EQ(near->sending().drops, 1);
 }
 
 // Counts frames that start with their number. Like a receiver, it drops those that it has had.
@@ -89,25 +96,43 @@ struct Tally {
   std::vector<Call> users_calls, senders_calls;
 };
 
-class TalliedLink final : public Link {
+class TalliedOutlet final : public Outlet {
  public:
-  TalliedLink(Tally& tally, bool is_senders) : tally_(tally), is_senders_(is_senders) {}
+  TalliedOutlet(Tally& tally, bool is_senders) : tally_(tally), is_senders_(is_senders) {}
 
-  Bytes receive() override { return {}; }
-  MutableBytes reserve() override { return room_; }
-  void queue(std::size_t /*size*/) override { batch_.push_back(load<std::size_t>(room_.data())); }
-  void flush() override {
-    if (is_senders_ && tally_.holds_sender && !batch_.empty()) {
+  std::size_t send(std::span<const Bytes> frames) override {
+    if (is_senders_ && tally_.holds_sender) {
       tally_.is_sender_held = true;
       tally_.holds_sender.wait(true);
     }
-    if (!batch_.empty())
-      (is_senders_ ? tally_.senders_calls : tally_.users_calls).push_back({Clock::now(), batch_});
-    for (const std::size_t number : std::exchange(batch_, {})) {
+    auto& call = (is_senders_ ? tally_.senders_calls : tally_.users_calls).emplace_back(Clock::now());
+    for (const Bytes frame : frames) {
+      const std::size_t number = call.numbers.emplace_back(load<std::size_t>(frame.data()));
       std::size_t due = number;
       tally_.by_sender += tally_.frames.compare_exchange_strong(due, number + 1) && is_senders_;
       EXPECT_LE(number, due);
     }
+    return frames.size();
+  }
+
+ private:
+  Tally& tally_;
+  const bool is_senders_;
+};
+
+// A link that only sends, and does so through any outlet.
+class BareLink final : public Link {
+ public:
+  explicit BareLink(std::unique_ptr<Outlet> outlet) : outlet_(std::move(outlet)) {}
+
+  Bytes receive() override { return {}; }
+  MutableBytes reserve() override { return room_; }
+  void queue(std::size_t size) override {
+    batch_.emplace_back(room_.begin(), room_.begin() + static_cast<std::ptrdiff_t>(size));
+  }
+  void flush() override {
+    if (!batch_.empty()) outlet_->send(std::vector<Bytes>(batch_.begin(), batch_.end()));
+    batch_.clear();
   }
   int fd() const override { return -1; }
   frame::Mac mac() const override { return {}; }
@@ -115,10 +140,9 @@ class TalliedLink final : public Link {
   std::uint64_t ring_drops() override { return 0; }
 
  private:
-  Tally& tally_;
-  const bool is_senders_;
+  const std::unique_ptr<Outlet> outlet_;
   Buffer room_ = Buffer(9000);
-  std::vector<std::size_t> batch_;
+  std::vector<Buffer> batch_;
 };
 
 class SendersDuty : public testing::Test {
@@ -170,6 +194,7 @@ class SendersDuty : public testing::Test {
     return 0;
   }
   bool all_leave() {
+    while (link_->has_unsent()) link_->flush();
     return reaches([&] { return std::this_thread::yield(), tally_.frames == sent_; });
   }
   bool hold_sender() {
@@ -183,8 +208,8 @@ class SendersDuty : public testing::Test {
 
   Tally tally_;
   std::unique_ptr<Link> link_ =
-      with_sender(std::make_unique<TalliedLink>(tally_, false), std::make_unique<TalliedLink>(tally_, true),
-                  allowed_cores().front());
+      with_senders(std::make_unique<BareLink>(std::make_unique<TalliedOutlet>(tally_, false)),
+                   std::make_unique<TalliedOutlet>(tally_, true), std::array{allowed_cores().front()});
   std::size_t sent_ = 0;
   std::vector<Instant> sent_at_;
 };
@@ -253,6 +278,89 @@ TEST_F(SendersDuty, WhatTheSenderLeavesIsSentAsTheLinkCloses) {
   });
   link_.reset();
   EXPECT_EQ(tally_.frames, sent_);
+}
+
+const bool kIsRoot = ::geteuid() == 0;  // Before any test enters a user namespace.
+
+// A stream of sealed frames over a real link, with a sender and this many sealers.
+class Sealers : public testing::TestWithParam<std::size_t> {
+ protected:
+  void SetUp() override {
+    if (!kIsRoot) GTEST_SKIP() << "a large tap needs root";
+    enter_network_namespace();
+    Random random(1);
+    for (std::byte& byte : log_) byte = static_cast<std::byte>(random.next());
+  }
+
+  // A wire is tapped where frames leave it, since a veth pair may deliver them on several cores at once.
+  void plug_in(const std::string& tapped) {
+    std::vector<int> cores;
+    for (const std::vector<int> allowed = allowed_cores(); cores.size() <= GetParam();)
+      cores.push_back(allowed[cores.size() % allowed.size()]);
+    near_ = open({.interface = "near", .sender_cores = cores});
+    const sockaddr_ll address{AF_PACKET, __builtin_bswap16(ETH_P_ALL), Interface::find(tapped).index};
+    const int bytes = 64 << 20;
+    tap_ = Fd(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK, 0));
+    ASSERT_EQ(::setsockopt(tap_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes), 0);
+    ASSERT_EQ(::bind(tap_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    arbiter_.set_link(0, near_.get(), near_->mac());
+  }
+
+  // Mostly full, and a few are short.
+  Bytes tail_of(std::size_t number) const {
+    return Bytes(log_).subspan(number % 1000, number % 7 == 0 ? number % 700 : 8800);
+  }
+
+  // As a primary's.
+  void turn(std::size_t most) {
+    for (int frames = 0; frames < 8 && sent_ < most && !arbiter_.is_backed_up(); frames++, sent_++)
+      arbiter_.send(kEveryone, frame::Kind::data, bytes_of(sent_), tail_of(sent_), sent_ % 5 != 0);
+    arbiter_.flush();
+    for (ssize_t size = 0; (size = ::recv(tap_.get(), frame_.data(), frame_.size(), 0)) > 0;) {
+      const std::optional<frame::Message> message = receiver_.open(Bytes(frame_).first(size));
+      if (!message) continue;
+      ASSERT_EQ(message->head<std::size_t>(), received_);
+      ASSERT_TRUE(std::ranges::equal(message->tail(), tail_of(received_++)));
+    }
+  }
+
+  void finish() {
+    for (const Instant limit = Clock::now() + 20s; received_ < sent_ && Clock::now() < limit;)
+      ASSERT_NO_FATAL_FAILURE(turn(0));
+    EXPECT_EQ(received_, sent_);
+    EXPECT_EQ(near_->sending().drops, 0);
+    EXPECT_EQ(receiver_.rejections().unauthentic, 0);
+  }
+
+  const frame::Keyring keys_{{frame::Secret{std::byte{1}}, frame::Secret{std::byte{2}}}};
+  Buffer log_ = Buffer(10'000), frame_ = log_;
+  std::unique_ptr<Link> near_;
+  Fd tap_;
+  Arbiter arbiter_{1, {}, keys_, 0, {1, 1}};
+  frame::Envelope receiver_{keys_, 1, {2, 2}, {}};
+  std::size_t sent_ = 0, received_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Links, Sealers, testing::Values(0, 1, 3));
+
+TEST_P(Sealers, FramesArriveWholeAndInOrderThroughRecallsAndNewKeys) {
+  lay_cable(9000);
+  plug_in("far");
+  frame::Keyring keys = keys_;
+  for (Random random(2); sent_ < 20'000;) {
+    ASSERT_NO_FATAL_FAILURE(turn(SIZE_MAX));
+    if (random.below(50) == 0) arbiter_.recall();
+    if (random.below(200) != 0) continue;
+    std::swap(keys.keys[0], keys.keys[1]);
+    arbiter_.envelope().set_keys(keys);
+  }
+  finish();
+}
+
+TEST_P(Sealers, NoFrameIsLostBehindAWireThatIsFull) {
+  lay_wire("2gbit", "8m");
+  plug_in("wire");
+  while (sent_ < 10'000) ASSERT_NO_FATAL_FAILURE(turn(10'000));
+  finish();
 }
 
 }  // namespace

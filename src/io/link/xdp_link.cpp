@@ -75,6 +75,8 @@ class XdpLink final : public Link {
     if (free_.size() < kSendChunks) reclaim_sent();
   }
 
+  bool has_unsent() const override { return is_full_; }
+  Sending sending() const override { return {send_drops_}; }
   int fd() const override { return xsk_socket__fd(socket_.get()); }
   frame::Mac mac() const override { return mac_; }
   std::size_t mtu() const override { return mtu_; }
@@ -135,10 +137,12 @@ class XdpLink final : public Link {
     while (::send(fd(), nullptr, 0, MSG_DONTWAIT) < 0) {
       if (errno == EBUSY) {  // The device dropped one frame, and the kernel stopped there.
         ++send_drops_;
-      } else if (!patience_.waits_out(errno)) {
+      } else if (const int error = errno; !patience_.waits_out(error)) {
+        is_full_ = error == EAGAIN;
         return false;
       }
     }
+    is_full_ = false;
     patience_.on_sent();
     return true;
   }
@@ -165,6 +169,8 @@ class XdpLink final : public Link {
   std::optional<std::uint64_t> lent_;  // Holds the frame that receive() returned last.
   std::vector<std::uint64_t> free_;    // Send chunks. A stack, so that the same few stay in cache.
   std::size_t queued_ = 0;
+  std::uint64_t send_drops_ = 0;
+  bool is_full_ = false;  // The device was, at the last flush.
   SendPatience patience_;
 };
 

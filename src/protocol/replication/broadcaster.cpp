@@ -28,7 +28,7 @@ Instant Broadcaster::next_frame(Position end) const {
 
 bool Broadcaster::wants(Instant now, Position end) const {
   return end > sent_ && now >= flow_.links_free_at() &&
-         (end - sent_ >= new_frame_bytes() || now >= next_frame(end));
+         (end - sent_ >= new_frame_bytes() || now >= next_frame(end)) && !context_.host.is_backed_up();
 }
 
 bool Broadcaster::send(Instant now, Position last_record, Position tail) {
@@ -37,6 +37,7 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
   commits_.note(stamper_.at(now), log.committed());
   if (end > sent_) flow_.on_unsent(now, end - sent_);
   redundancy_.poll(now, flow::tolerated(flow_.advice().plain_replicas));
+  if (context_.host.is_backed_up()) return false;
   // Repairs go first, or an overload would leave them no time on a full link.
   const bool has_repaired = !repairs_.idle() && send_repairs(now);
   int frames = redundancy_.is_on() ? send_parity(now) : 0;
@@ -108,7 +109,11 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, Position po
   marks_.advice = flow_.advice();
   if (context_.closed) marks_.advice.closed = static_cast<std::uint8_t>(*context_.closed);
   marks_.commit_ages = commits_.ages(marks_.stamp);
-  context_.send(to, kind, marks_, bytes);
+  if (kind == frame::Kind::data) {
+    context_.host.send_log(bytes_of(marks_), bytes);
+  } else {
+    context_.send(to, kind, marks_, bytes);
+  }
   if (to == kEveryone) flow_.on_broadcast(now, bytes.size());
   if (kind == frame::Kind::repair) return;
   last_frame_ = now;
@@ -132,6 +137,7 @@ void Broadcaster::on_nack(Instant now, NodeId node, const Nack& nack, Bytes rang
 }
 
 Instant Broadcaster::next_wakeup(Instant now, Position end) const {
+  if (context_.host.is_backed_up()) return now + context_.timers().heartbeat;
   if (now < flow_.links_free_at()) return std::min(next_frame(sent_), flow_.links_free_at());
   return std::min(next_frame(end), repairs_.idle() ? Instant::max() : now + context_.timers().repair_slot);
 }

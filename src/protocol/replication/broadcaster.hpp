@@ -13,6 +13,9 @@ namespace tidecast::replication {
 class Broadcaster {
  public:
   Broadcaster(Context& context, Epoch epoch, const freshness::Stamper& stamper, flow::Control& flow);
+  Broadcaster(const Broadcaster&) = delete;
+  // A follower may cut the log back, and write other bytes there.
+  ~Broadcaster() { context_.host.recall_log(); }
 
   Position sent() const { return sent_; }
   freshness::Stamp last_stamp() const { return marks_.stamp; }

@@ -20,6 +20,12 @@ class Host {
   // Frames may wait until flush(), which Peer::poll() calls before it returns.
   virtual void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) = 0;
   virtual void flush() = 0;
+  // The same for a broadcast of new bytes of the ring, which the host may read later. They stay as they are
+  // for the next 32 such frames, or until recall_log().
+  virtual void send_log(Bytes marks, Bytes bytes) { send(kEveryone, frame::Kind::data, marks, bytes); }
+  virtual void recall_log() {}
+  // Earlier frames are waiting to leave, so those that can wait should.
+  virtual bool is_backed_up() const { return false; }
   // What frames and catch-up connections say of this node from now on.
   virtual void set_affiliation(const frame::Affiliation& affiliation) = 0;
 

@@ -48,7 +48,6 @@ class Machine final : public replication::Host {
   void keep_table(const std::optional<log::Kept>& place);
 
   const link::Network& network() const { return network_; }
-  std::uint64_t send_drops() const { return network_.send_drops(); }
   // The catch-up addresses of the other voters, where known.
   const VoterAddresses& voters() const { return voters_; }
   Tenure tenure() const { return tenure_; }
@@ -79,7 +78,13 @@ class Machine final : public replication::Host {
     exit_if_rolled_back();
     network_.send(to, kind, head, tail);
   }
+  void send_log(Bytes marks, Bytes bytes) override {
+    exit_if_rolled_back();
+    network_.send(kEveryone, frame::Kind::data, marks, bytes, true);
+  }
+  void recall_log() override { network_.recall(); }
   void flush() override { network_.flush(); }
+  bool is_backed_up() const override { return network_.is_backed_up(); }
   void set_affiliation(const frame::Affiliation& affiliation) override;
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
@@ -137,6 +142,7 @@ class Machine final : public replication::Host {
   const OnVoters on_voters_;
   const transfer::Options transfer_options_;
   std::shared_ptr<const frame::Keyring> keys_ = transfer_options_.keys.shared().get();  // Those of network_.
+  log::Ring ring_;  // It outlasts the threads that seal its bytes.
   link::Network network_;
   transfer::Listeners listeners_;
   std::shared_ptr<const transfer::Listeners::Addresses> catchup_addresses_ = listeners_.addresses().get();
@@ -150,7 +156,6 @@ class Machine final : public replication::Host {
   TableKeeper keeper_;
   TableFile table_file_;
   std::jthread scrubbing_;
-  log::Ring ring_;
   snapshot::Feed feed_;
   std::shared_ptr<disk::LogDuties> log_duties_ = std::make_shared<disk::LogDuties>();
   std::optional<disk::Disk> disk_;

@@ -122,7 +122,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   counters = peer.counters();
   rejections = machine.rejections();
   last_ignored = machine.last_ignored();
-  send_drops = machine.send_drops();
+  sending = machine.network().sending();
   acknowledged_bytes = peer.is_primary() ? log.acknowledged().value : 0;
   unacknowledged_bytes =
       peer.is_primary() && log.is_epoch_open() ? log.end().position - log.acknowledged() : 0;
@@ -179,7 +179,11 @@ resp::Fields Vitals::info(NodeId own) const {
                {"clock_faults", counters.clock_faults},
                {"health_handovers", counters.health_handovers},
                {"failovers", counters.failovers},
-               {"send_drops", send_drops},
+               {"send_drops", sending.drops},
+               {"sender_busy_us", sending.sender.microseconds},
+               {"sender_busy_turns", sending.sender.turns},
+               {"sealer_busy_us", sending.sealer.microseconds},
+               {"sealer_busy_turns", sending.sealer.turns},
                {"frames_retransmitted", counters.frames_retransmitted},
                {"parity_frames", counters.parity_frames},
                {"repair_requests_received", counters.repair_requests_received},

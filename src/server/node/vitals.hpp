@@ -31,7 +31,7 @@ struct Vitals {
   std::uint64_t capacity = 0;
   replication::Counters counters;
   frame::Rejections rejections;
-  std::uint64_t send_drops = 0;
+  link::Sending sending;
   std::array<Instant, 2> last_ignored{};  // As the machine has it.
   std::uint64_t acknowledged_bytes = 0;
   std::uint64_t unacknowledged_bytes = 0;

@@ -67,7 +67,7 @@ void measure_link(Type type, std::size_t frame_size, int far_core) {
     });
     fmt::print(" {:5.0f} ns a frame in {}s,", sending / batch, batch);
   }
-  require(near->send_drops() == 0, "the cable takes every frame");
+  require(near->sending().drops == 0, "the cable takes every frame");
   fmt::print(" {:5.0f} ns on one core, round trip {:5.0f} ns\n", on_one_core, round_trip);
 }
 
