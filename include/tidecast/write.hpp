@@ -13,8 +13,9 @@
 
 namespace tidecast {
 
+class Write;
 namespace client {
-class Pipeline;
+std::string_view clauses_of(const Write& write);
 }
 
 // What a write gives one field: an integer, or else text or bytes.
@@ -102,15 +103,14 @@ class Write {
   Write& clear();
 
  private:
-  friend class client::Pipeline;
+  friend std::string_view client::clauses_of(const Write& write);
 
   template <class... Words>
   Write& clause(Words... words);
-  Write& clause_of_fields(std::string_view verb, std::string_view key, Values values);
+  char* room(std::size_t bytes);
 
   std::string encoded_;  // The first `size_` bytes are in use.
   std::size_t size_ = 0;
-  std::size_t words_ = 0;
 };
 
 struct Outcome {

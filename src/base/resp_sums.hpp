@@ -19,7 +19,11 @@ inline std::uint32_t message_crc(std::string_view bytes, std::uint32_t crc = 0) 
   std::uint64_t state = ~crc;
   for (; bytes.size() >= 8; bytes.remove_prefix(8))
     state = _mm_crc32_u64(state, load<std::uint64_t>(to_bytes(bytes).data()));
-  for (const char byte : bytes) state = _mm_crc32_u8(state, byte);
+  const std::byte* const rest = to_bytes(bytes).data();
+  const std::size_t left = bytes.size();
+  if ((left & 4) != 0) state = _mm_crc32_u32(state, load<std::uint32_t>(rest));
+  if ((left & 2) != 0) state = _mm_crc32_u16(state, load<std::uint16_t>(rest + (left & 4)));
+  if ((left & 1) != 0) state = _mm_crc32_u8(state, bytes.back());
   return ~state;
 }
 

@@ -69,6 +69,7 @@ struct Options {
   double seconds = 5;
   Duration silence{};
   bool sudden = false;
+  bool plain_writes = false;  // In RESP with no sums, and not as the libraries send them.
   Via via = Via::local;
   bool ranges = false;
   bool names = false;  // Local reads take those ranges as fields.
@@ -93,6 +94,7 @@ struct Options {
   std::optional<Duration> lag;
   double lag_percentile = 99;
 
+  bool sends_plain_resp() const { return plain_writes || valkey != Valkey::no; }
   // Nothing is staged, and the nodes are Tidecast's, so their own meters cover the run.
   bool is_steady() const { return event == Event::none && valkey == Valkey::no && seconds > 0; }
 };

@@ -49,7 +49,13 @@ bool Pipe::receive() {
 }
 
 const Reply* Pipe::next() {
-  const std::size_t size = client::parse_reply({in_.data() + in_parsed_, in_size_ - in_parsed_}, reply_);
+  std::string_view unparsed(in_.data() + in_parsed_, in_size_ - in_parsed_);
+  if (framing_) {
+    if (!framing_->take(unparsed, reply_, channel_)) return nullptr;
+    in_parsed_ = in_size_ - unparsed.size();
+    return &reply_;
+  }
+  const std::size_t size = client::parse_reply(unparsed, reply_);
   in_parsed_ += size;
   return size > 0 ? &reply_ : nullptr;
 }

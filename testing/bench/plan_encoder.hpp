@@ -15,12 +15,14 @@ class PlanEncoder {
   void encode(Commands& out, std::uint64_t first, std::uint64_t last);
 
  private:
-  void trade(Commands& out, std::uint64_t index);
+  void simple(std::uint64_t index);
+  void trade(std::uint64_t index);
 
   const Plan& plan_;
   std::size_t lane_;
   Sender sender_;
   TradingRecord record_;
+  Write write_;
 };
 
 }  // namespace tidecast::bench

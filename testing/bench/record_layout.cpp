@@ -1,22 +1,21 @@
 #include "bench/record_layout.hpp"
 
+#include <utility>
+
+#include "base/bytes.hpp"
+
 namespace tidecast::bench {
 namespace {
 
 constexpr std::array<std::string_view, kMaxLanes> kLaneStamps{"stamp0", "stamp1", "stamp2", "stamp3",
                                                               "stamp4", "stamp5", "stamp6", "stamp7"};
 
-void take_bytes(Commands& out, std::string_view name, std::size_t size, std::string_view& rest) {
-  if (size == 0) return;
-  out.word(name);
-  out.word(rest.substr(0, size));
-  rest.remove_prefix(size);
+std::string_view take_bytes(std::size_t size, std::string_view& rest) {
+  return std::exchange(rest, rest.substr(size)).substr(0, size);
 }
 
-void take_stamp(Commands& out, std::string_view name, std::string_view& rest) {
-  out.word(name);
-  out.number(load<std::int64_t>(to_bytes(rest).data()));
-  rest.remove_prefix(sizeof(std::int64_t));
+std::int64_t take_stamp(std::string_view& rest) {
+  return load<std::int64_t>(to_bytes(take_bytes(sizeof(std::int64_t), rest)).data());
 }
 
 }  // namespace
@@ -35,23 +34,20 @@ std::string_view RecordLayout::stamp_name(std::size_t lane) const {
   return stamps > 1 ? kLaneStamps[lane] : "stamp";
 }
 
-void RecordLayout::put(Commands& out, std::string_view key, std::string_view value) const {
-  out.word("PUTFIELDS");
-  out.word(key);
-  out.number((words_to_put() - 3) / 2);
-  take_bytes(out, "head", head_bytes, value);
-  for (std::size_t lane = 0; lane < stamps; ++lane) take_stamp(out, stamp_name(lane), value);
-  take_bytes(out, "mark", mark_bytes, value);
-  out.word("body");
-  out.word(value);
+void RecordLayout::put(Write& out, std::string_view key, std::string_view value) const {
+  thread_local std::vector<NamedValue> values;
+  values.clear();
+  if (head_bytes > 0) values.emplace_back("head", take_bytes(head_bytes, value));
+  for (std::size_t lane = 0; lane < stamps; ++lane) values.emplace_back(stamp_name(lane), take_stamp(value));
+  if (mark_bytes > 0) values.emplace_back("mark", take_bytes(mark_bytes, value));
+  values.emplace_back("body", value);
+  out.put_fields(key, values);
 }
 
-void RecordLayout::patch(Commands& out, std::string_view key, std::string_view bytes) const {
-  out.word("PATCHFIELDS");
-  out.word(key);
-  out.word(mark_bytes > 0 ? "2" : "1");
-  take_stamp(out, "stamp", bytes);
-  take_bytes(out, "mark", mark_bytes, bytes);
+void RecordLayout::patch(Write& out, std::string_view key, std::string_view bytes) const {
+  const std::array<NamedValue, 2> values{
+      {{"stamp", take_stamp(bytes)}, {"mark", take_bytes(mark_bytes, bytes)}}};
+  out.patch_fields(key, std::span(values).first(mark_bytes > 0 ? 2 : 1));
 }
 
 }  // namespace tidecast::bench

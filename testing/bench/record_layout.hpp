@@ -8,9 +8,10 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
-#include "bench/commands.hpp"
 #include "bench/shape.hpp"
+#include "tidecast/write.hpp"
 
 namespace tidecast::bench {
 
@@ -25,11 +26,9 @@ struct RecordLayout {
   std::size_t field_bytes() const { return sizeof(std::int64_t) + mark_bytes; }  // With one stamp.
 
   // The clause that leaves `value` in the key.
-  std::size_t words_to_put() const { return 3 + 2 * ((head_bytes > 0) + stamps + (mark_bytes > 0) + 1); }
-  void put(Commands& out, std::string_view key, std::string_view value) const;
+  void put(Write& out, std::string_view key, std::string_view value) const;
   // The clause that leaves those bytes in the stamp and the mark.
-  std::size_t words_to_patch() const { return mark_bytes > 0 ? 7 : 5; }
-  void patch(Commands& out, std::string_view key, std::string_view bytes) const;
+  void patch(Write& out, std::string_view key, std::string_view bytes) const;
 };
 
 constexpr std::array<RecordLayout, 4> kSimpleLayouts{

@@ -3,23 +3,17 @@
 #include <string>
 
 #include "bench/commands.hpp"
+#include "tidecast/write.hpp"
 
 namespace tidecast::bench {
 
 // A claimed name, under which writes are numbered.
 struct Sender {
   std::string name;
-  std::string claim;
+  SequenceNumber claim;
 
-  // Queues the start of write `index`, whose clauses take `words`.
-  void begin(Commands& out, std::size_t words, std::uint64_t index) const {
-    out.begin(words + 6);
-    out.word("WRITE");
-    out.word("ONCE");
-    out.word(name);
-    out.number(index);
-    out.word("CLAIM");
-    out.word(claim);
+  void queue(Commands& out, const Write& write, std::uint64_t index) const {
+    out.write({name, index, claim}, client::clauses_of(write));
   }
 };
 

@@ -21,18 +21,18 @@ Writer::Writer(Setup setup, bool repeatable)
 }
 
 void Writer::watch_primary() {
+  if (!setup_.is_plain) pipe_.act_as_library();
   const Info info(pipe_.call({"INFO"}).text);
   // Valkey has no epochs.
   if (info.text("epoch").empty()) return voters_.clear();
-  book_ = info.text("book_id");
+  book_ = parse_cluster_id(info.text("book_id")).value_or(ClusterId{}).value;
   witness_.watch(pipe_.server().address, info.number("epoch"), info.text("cluster_id"));
 }
 
 std::uint64_t Writer::insist(const std::vector<std::string>& command) {
   for (;; pipe_ = connect_to_primary(setup_.servers), watch_primary()) {
     try {
-      pipe_.begin(command.size());
-      for (const std::string& word : command) pipe_.word(word);
+      pipe_.command(std::vector<std::string_view>(command.begin(), command.end()));
       const Reply& reply = pipe_.await();
       if (!reply.is_error()) return parse_integer(reply.text);
       if (!reply.text.starts_with("NOTPRIMARY") && !reply.text.starts_with("UNKNOWN"))
@@ -52,7 +52,7 @@ void Writer::declare(const RecordLayout& layout) {
 Sender Writer::claim() {
   const std::string name = fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24);
   const std::uint64_t number = insist({"CLAIM", name, "0", "1"});
-  return {name, needs_book(number) ? fmt::format("{}:{}", book_, number) : std::to_string(number)};
+  return {name, {number, book_}};
 }
 
 bool Writer::step(Instant now, std::uint64_t due) {

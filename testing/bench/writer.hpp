@@ -21,6 +21,7 @@ class Writer {
     std::vector<Server> servers;  // Where to look for the primary.
     std::uint32_t lane = 0;
     std::function<void(const Acks&)> on_acks;
+    bool is_plain = false;  // It sends RESP with no sums, and not what the libraries do.
   };
 
   Writer(const Writer&) = delete;
@@ -52,7 +53,7 @@ class Writer {
   Sender claim();
   void declare(const RecordLayout& layout);
   // Drops the name's record, which would never expire.
-  void release(const Sender& sender) { insist({"RELEASE", sender.name, sender.claim}); }
+  void release(const Sender& sender) { insist({"RELEASE", sender.name, sender.claim.text()}); }
 
   // How many more may go now.
   virtual std::uint64_t room(std::uint64_t in_flight) const = 0;
@@ -76,7 +77,7 @@ class Writer {
   Duty window_full_;
   std::optional<Instant> full_since_;
   Setup setup_;
-  std::string book_;
+  std::uint64_t book_ = 0;
   bool repeatable_;
   Pipe pipe_;
   // As the client libraries have.

@@ -33,17 +33,15 @@ class Loader final : public Writer {
       const KeyNumber key = keys_[index - 1];
       const auto put = [&](const RecordLayout& layout, const KeyText& name, std::string_view value) {
         if (!sender_) return pipe.command({"SET", name.view(), value});
-        sender_->begin(pipe, layout.words_to_put(), index);
-        layout.put(pipe, name.view(), value);
+        layout.put(write_.clear(), name.view(), value);
+        sender_->queue(pipe, write_, index);
       };
       if (!day_) {
         put(simple_layout(key), KeyText(key), Record(options_.shape.workload, key, {}).view());
       } else if (day_->starts_present(key)) {
         put(trading_layout(key), KeyText::varied(key), record_.make(key, {}));
       } else {
-        sender_->begin(pipe, 2, index);
-        pipe.word("REMOVE");
-        pipe.word(KeyText::varied(key).view());
+        sender_->queue(pipe, write_.clear().remove(KeyText::varied(key).view()), index);
       }
     }
   }
@@ -54,6 +52,7 @@ class Loader final : public Writer {
   std::span<const KeyNumber> keys_;
   std::optional<Sender> sender_;  // None for Valkey.
   TradingRecord record_;
+  Write write_;
 };
 
 }  // namespace
@@ -73,7 +72,8 @@ std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load) {
 
 void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumber> keys,
                std::vector<Server> servers) {
-  Loader loader({std::move(servers)}, options, plan.day(), keys);
+  Loader loader({.servers = std::move(servers), .is_plain = options.sends_plain_resp()}, options, plan.day(),
+                keys);
   for (const Instant start = Clock::now(); loader.acknowledged() < keys.size();) {
     const Instant now = Clock::now();
     const std::uint64_t due = options.load_rate ? to_seconds(now - start) * *options.load_rate : keys.size();
@@ -97,8 +97,8 @@ bool PlanWriter::expects(std::string_view error) const {
 
 void PlanWriter::answered(const Reply& reply) {
   if (plan_.day() && plan_.day()->write(lane(), acknowledged() + 1).front().verb == Verb::rejected_add)
-    fail("the primary accepted write {}, which breaks its limit", reply.text);
-  acknowledge(Sequence{static_cast<std::uint64_t>(parse_integer(reply.text))});
+    fail("the primary accepted write {}, which breaks its limit", reply.number());
+  acknowledge(Sequence{reply.number()});
 }
 
 }  // namespace tidecast::bench

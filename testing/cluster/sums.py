@@ -1,11 +1,15 @@
 """The checksums of the libraries' requests and replies, for tests that stand in for a node or change what it
-says. src/base/resp_sums.hpp has the format."""
+says. src/base/resp_sums.hpp and binary_frames.hpp have the formats."""
 import re
+import struct
 from functools import reduce
 
 REQUEST_SUM = re.compile(rb"\*(\d+)\r\n\$17\r\n#([0-9a-f]{8})[0-9a-f]{8}\r\n")
 REPLY_SUM = re.compile(rb"\$8\r\n([0-9a-f]{8})\r\n")
 REPLY_SUM_BYTES = 14
+BINARY = b"\xfb"  # It starts a write, or the reply to writes that were applied.
+HEAD = struct.Struct("<4xI12xI4x")  # A write's, with the size of its clauses and its tag.
+RUN = struct.Struct("<2xHIQ")  # Such a reply, with its count, its check and its first number.
 _TABLE = [reduce(lambda crc, _: crc >> 1 ^ (0x82F63B78 if crc & 1 else 0), range(8), byte)
           for byte in range(256)]
 
@@ -23,6 +27,10 @@ def summed_reply(reply, tag):
     return b"%b$8\r\n%08x\r\n" % (reply, crc(reply) ^ tag)
 
 
+def is_number(reply):
+    return reply.startswith((b":", BINARY))
+
+
 def untagged(data):
     """One request or reply, without its sum."""
     if found := REQUEST_SUM.match(data):
@@ -34,6 +42,8 @@ def forged(reply, data):
     """In place of the reply to the request in `data`, or of the reply that `data` is."""
     if found := REQUEST_SUM.match(data):
         return summed_reply(reply, int(found[2], 16))
+    if data.startswith(BINARY):
+        return summed_reply(reply, RUN.unpack(data)[1] ^ crc(data[:4] + data[8:]))
     return summed_reply(reply, int(data[-10:-2], 16) ^ crc(untagged(data)))
 
 

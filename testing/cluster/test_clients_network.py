@@ -11,7 +11,7 @@ import pytest
 
 from harness import eventually
 from relay import Relay
-from sums import forged, untagged
+from sums import forged, is_number, untagged
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write
 
 
@@ -37,7 +37,7 @@ def connect(*servers, **options):
 def on_next_number(relay, action):
     """Gives the next reply that is a number to `action` in place of its client."""
     def on_reply(link, data):
-        if not data.startswith(b":"):
+        if not is_number(data):
             return data
         relay.on_reply = lambda link, data: data
         return action(link, data)
@@ -258,7 +258,7 @@ def test_answers_are_taken_while_the_node_takes_no_more_writes(relayed, relay):
 def test_a_primary_that_stays_slow_gets_longer_each_time(relayed, relay):
     client = connect(relay.address, silence=0.2, timeout=10)
     client.last_request()
-    relay.on_reply = lambda link, data: time.sleep(0.7 * data.startswith(b":")) or data
+    relay.on_reply = lambda link, data: time.sleep(0.7 * is_number(data)) or data
     assert client.write(Write())
 
 

@@ -4,7 +4,7 @@ import threading
 from contextlib import suppress
 
 import pytest
-from sums import summed_reply
+from sums import BINARY, HEAD, summed_reply
 from tidecast import Client, Error, Refused, Status, Unavailable, Write
 
 
@@ -26,10 +26,19 @@ def node():
 
         def handle(self):
             with suppress(OSError):
-                while count := self.rfile.readline():
-                    tag, verb, *_ = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
-                                     for _ in range(int(count[1:]))]
-                    self.wfile.write(summed_reply(server.replies[verb] + b"\r\n", int(tag[1:9], 16)))
+                while start := self.rfile.peek(1):
+                    verb, tag = self.take_write() if start.startswith(BINARY) else self.take_command()
+                    self.wfile.write(summed_reply(server.replies[verb] + b"\r\n", tag))
+
+        def take_write(self):
+            size, tag = HEAD.unpack(self.rfile.read(HEAD.size))
+            self.rfile.read(size)
+            return b"WRITE", tag
+
+        def take_command(self):
+            tag, verb, *_ = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                             for _ in range(int(self.rfile.readline()[1:]))]
+            return verb, int(tag[1:9], 16)
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
         server.replies, server.daemon_threads = dict(USUAL), True

@@ -40,7 +40,7 @@ def test_each_call_gets_its_own_answer(start_lab, fault):
             assert [client.read(f"key-{key}").values[0] for key in "abc"] == [b"is-a", b"is-b", b"is-c"]
             assert len(seen) >= 2
 
-            seen = strike(relay, fault, [b"ONCE\r\n$4\r\ndesk\r\n$1", b"-GUARD"])
+            seen = strike(relay, fault, [b"\xc0\x04desk", b"-GUARD"])
             writes = [Write().absent("key-a"), Write().equals("key-a", 0, b"x"), Write().put("k", "v")]
             outcomes = [outcome for write in writes for outcome in client.write_all([write])]
             assert [each.reason for each in outcomes] == ["exists", "differs", ""]

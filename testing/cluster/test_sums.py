@@ -22,7 +22,7 @@ def flip_once(relay, hook, right, wrong):  # noqa: F811
 
 
 def test_a_damaged_write_is_sent_again(relayed, relay):  # noqa: F811
-    changed = flip_once(relay, "on_request", b"\n1000\r", b"\n9000\r")
+    changed = flip_once(relay, "on_request", b"\x041000", b"\x049000")
     with connect(relay.address) as client:
         client.write(Write().put("limit", "1000"))
     assert changed and relayed.client().call("READ", "limit")[1] == b"1000"
@@ -40,7 +40,7 @@ def test_a_damaged_reply_is_asked_for_again(relayed, relay, padding):  # noqa: F
 
 def test_a_damaged_row_is_imported_again(relayed, relay, tmp_path):  # noqa: F811
     (tmp_path / "rows.csv").write_text("key,value\nlimit,1000\n")
-    changed = flip_once(relay, "on_request", b"\n1000\r", b"\n9000\r")
+    changed = flip_once(relay, "on_request", b"\x041000", b"\x049000")
     tidecast("import", "--server", relay.address, "--rows", 1, tmp_path / "rows.csv")
     assert changed and relayed.client().call("READ", "limit")[1] == b"1000"
 

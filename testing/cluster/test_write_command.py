@@ -5,11 +5,13 @@ import pytest
 
 from harness import eventually, tidecast
 from relay import Relay
+from sums import BINARY, RUN
 from test_audit import files  # noqa: F401 (fixture)
 from test_secured_commands import lab as secured_lab  # noqa: F401 (fixture)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixture)
 
 FILL = ("DEFAULTINT", "sum", 0, "ADD", "sum", 0, 250)
+ADD_TO_SUM = b"\xcb\x03sum"  # In a binary request.
 
 
 def at(lab, *words, node=5, **options):
@@ -78,11 +80,11 @@ def test_each_failure_has_its_exit_status_and_applies_nothing(lab):
 
 def test_a_write_whose_primary_dies_before_its_answer_is_applied_once(relayed):
     def on_request(link, data):
-        link.is_doomed = b"ADD" in data
+        link.is_doomed = ADD_TO_SUM in data
         return data
 
     def on_reply(link, data):
-        if not (link.is_doomed and b":" in data):
+        if not (link.is_doomed and BINARY in data):
             return data
         lost.append(data)
         lab.run("kill", 0)
@@ -91,12 +93,13 @@ def test_a_write_whose_primary_dies_before_its_answer_is_applied_once(relayed):
     (lab, relay), lost = relayed, []
     relay.on_request, relay.on_reply = on_request, on_reply
     number = at(lab, "write", "--timeout", "60s", *FILL).stdout.removeprefix("Applied as write ")[:-2]
-    assert f":{number}\r".encode() in lost[0] and total(lab) == 250 and names(lab) == []
+    assert RUN.unpack_from(lost[0], lost[0].index(BINARY))[2] == int(number)
+    assert total(lab) == 250 and names(lab) == []
 
 
 def test_an_unknown_outcome_is_told_apart_and_its_advice_stops_a_late_copy(relayed):
     (lab, relay), held = relayed, []
-    relay.on_request = lambda link, data: held.append((link, data)) if b"ADD" in data else data
+    relay.on_request = lambda link, data: held.append((link, data)) if ADD_TO_SUM in data else data
     result = at(lab, "write", "--timeout", "5s", *FILL, check=False)
     assert result.returncode == 4 and "unknown" in result.stderr
     at(lab, *result.stderr.split("`")[1].split()[1:])

@@ -55,6 +55,8 @@ void add_load(CLI::App& app, Options& options) {
   app.add_option("--hot-share", options.shape.hot_share,
                  "The share of a connection's writes that go to one key")
       ->check(real_range(0.0, 1.0));
+  app.add_flag("--plain-writes", options.plain_writes,
+               "Send writes in plain RESP, and not as the libraries do");
   app.add_flag("--sudden", options.sudden, "Go from silence to the full rate in one step");
   app.add_option("--connections", options.shape.lanes, "Writing connections (8 for trading)")
       ->check(CLI::IsMember({1, 2, 4, 8}));

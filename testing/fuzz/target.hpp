@@ -15,10 +15,10 @@ struct Target {
   Seeds (*seeds)();
 };
 
-extern const Target kEnvelope, kFollower, kPrimary, kResp, kSession, kReplies, kCatchUp, kSegment, kLabels,
-    kChanges, kSnapshot, kImport, kPacked, kExcerpt, kMirror, kGroups;
+extern const Target kEnvelope, kFollower, kPrimary, kResp, kBinary, kSession, kReplies, kCatchUp, kSegment,
+    kLabels, kChanges, kSnapshot, kImport, kPacked, kExcerpt, kMirror, kGroups;
 inline const std::vector<const Target*> kTargets{
-    &kEnvelope, &kFollower, &kPrimary,  &kResp,   &kSession, &kReplies, &kCatchUp, &kSegment,
-    &kLabels,   &kChanges,  &kSnapshot, &kImport, &kPacked,  &kExcerpt, &kMirror,  &kGroups};
+    &kEnvelope, &kFollower, &kPrimary,  &kResp,   &kBinary, &kSession, &kReplies, &kCatchUp, &kSegment,
+    &kLabels,   &kChanges,  &kSnapshot, &kImport, &kPacked, &kExcerpt, &kMirror,  &kGroups};
 
 }  // namespace tidecast::fuzz

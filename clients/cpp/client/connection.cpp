@@ -2,10 +2,6 @@
 
 #include <poll.h>
 
-#include <array>
-
-#include "base/resp_sums.hpp"
-
 namespace tidecast::client {
 namespace {
 
@@ -27,9 +23,7 @@ void reject_error(const Reply& reply) {
 Connection::Connection(std::string server, const Access& access, Duration timeout)
     : channel_(std::move(server), access.tls_ca, timeout, access.certified_as, access.address),
       timeout_(timeout) {
-  // Each connection starts elsewhere, in case a proxy gives it another's replies.
-  const auto first = static_cast<std::uint32_t>(Clock::now().time_since_epoch().count());
-  if (access.has_sums) tags_ = {first, first};
+  if (access.has_sums) framing_.emplace();
   if (!access.password.empty()) log_in(access);
 }
 
@@ -41,15 +35,8 @@ void Connection::log_in(const Access& access) {
 }
 
 void Connection::queue_encoded(std::string_view command) {
-  if (!tags_) {
-    output_ += command;
-    return;
-  }
-  const std::size_t count_ends = command.find('\r');
-  const std::string_view words = command.substr(count_ends + 2);
-  std::array<char, kMostRespFraming + RequestSum::kFramedBytes> head;
-  char* const sum = put_resp_header(head.data(), '*', parse_number(command.substr(1, count_ends - 1)) + 1);
-  output_.append(head.data(), RequestSum{tags_->to_send++, message_crc(words)}.put(sum)).append(words);
+  if (framing_) return framing_->append(output_, command);
+  output_ += command;
 }
 
 void Connection::queue_words(std::span<const std::string_view> command) {
@@ -146,26 +133,14 @@ std::vector<Fields> to_nodes(const Reply& reply) {
 }
 
 const Reply* Connection::take_parsed() {
-  const std::string_view unparsed(input_.data() + parsed_, filled_ - parsed_);
+  std::string_view unparsed(input_.data() + parsed_, filled_ - parsed_);
+  if (framing_) {
+    if (!framing_->take(unparsed, reply_, channel_)) return nullptr;
+    parsed_ = filled_ - unparsed.size();
+    return &reply_;
+  }
   const std::size_t size = parse_reply(unparsed, reply_);
   if (size == 0) return nullptr;
-  if (tags_) {
-    // These come with no sum.
-    if (reply_.is_farewell() || (reply_.is_error() && reply_.text == kDamagedRequest))
-      channel_.lost(reply_.text);
-    if (reply_.is_error() && reply_.text.starts_with("ERR this port speaks only TLS")) reject_error(reply_);
-    if (reply_.is_error() && reply_.text.starts_with("ERR unknown command") && reply_.word(3).find('#') == 1)
-      fail("{} is not a node of Tidecast 0.9.0 or later", server());
-
-    const std::string_view sum = unparsed.substr(size, kReplySumBytes);
-    std::array<char, kReplySumBytes> right;
-    put_reply_sum(right.data(), message_crc(unparsed.substr(0, size)), tags_->to_take);
-    if (!std::equal(sum.begin(), sum.end(), right.begin()))
-      channel_.lost("a reply is damaged, or out of turn");
-    if (sum.size() < kReplySumBytes) return nullptr;
-    parsed_ += kReplySumBytes;
-    if (!is_in_stream_ || reply_.type != Reply::Type::bulk) ++tags_->to_take, is_in_stream_ = false;
-  }
   parsed_ += size;
   return &reply_;
 }
@@ -184,7 +159,7 @@ bool Connection::fill() {
 BulkStream::BulkStream(Connection& connection, const std::vector<std::string_view>& command)
     : connection_(connection) {
   connection_.queue_words(command);
-  connection_.is_in_stream_ = true;
+  if (connection_.framing_) connection_.framing_->expect_stream();
   connection_.send();
 }
 

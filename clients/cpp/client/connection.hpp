@@ -1,4 +1,4 @@
-// One pipelining RESP2 connection to one node. Its requests and replies carry the sums of base/resp_sums.hpp.
+// One pipelining connection to one node. Its requests and replies carry sums.
 #pragma once
 
 #include <functional>
@@ -6,8 +6,7 @@
 
 #include "base/io.hpp"
 #include "base/types.hpp"
-#include "client/channel.hpp"
-#include "client/wire.hpp"
+#include "client/framing.hpp"
 
 namespace tidecast::client {
 
@@ -76,7 +75,7 @@ class Connection {
   // Sends nothing yet. A pipeline may be of any length, because waiting for a reply also sends.
   void queue(Words command) { queue_words(command); }
   void queue_words(std::span<const std::string_view> command);
-  // The same, for one command made with the append_ functions.
+  // The same, for one command made with the append_ functions, or with put_write().
   void queue_encoded(std::string_view command);
   std::size_t queued_bytes() const { return output_.size() - sent_; }
 
@@ -117,9 +116,6 @@ class Connection {
 
  private:
   friend class BulkStream;
-  struct Tags {
-    std::uint32_t to_send, to_take;
-  };
 
   const Reply* take_parsed();
   bool fill();
@@ -132,8 +128,7 @@ class Connection {
   std::vector<char> input_;
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
-  std::optional<Tags> tags_;
-  bool is_in_stream_ = false;  // All its replies have one tag.
+  std::optional<Framing> framing_;
   std::string command_;
   Reply reply_;
   Identity identity_;

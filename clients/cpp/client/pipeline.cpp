@@ -136,7 +136,7 @@ void Pipeline::make_room(Lock& lock, const Lane& lane) {
 
 void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
   make_room(lock, *lane);
-  window_.add(lane, {write.words_, {write.encoded_.data(), write.size_}});
+  window_.add(lane, clauses_of(write));
 }
 
 Outcome Pipeline::take(Lock& lock, Lane& lane) {

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/resp_sums.hpp"
+#include "base/test_binary.hpp"
 #include "client/connection.hpp"
 #include "tidecast/client.hpp"
 
@@ -55,9 +55,7 @@ class ScriptedNode {
     for (ssize_t got = 0; (got = recv(socket, piece.data(), piece.size(), 0)) > 0;) {
       input.append(piece.data(), got);
       Reply command;
-      while (const std::size_t size = parse_reply(input, command)) {
-        tags.push_back(RequestSum::of(input)->tag);
-        command.items.erase(command.items.begin());
+      for (std::string resp; const std::size_t size = parse_request(input, resp, command, tags);) {
         const std::string reply = answer(command);
         const bool is_stream = command.items[0] == "EXPORT" || command.items[0] == "SNAPSHOT";
         if (reply == kHangUp) return;
@@ -67,6 +65,22 @@ class ScriptedNode {
         send(socket, output.data(), output.size(), MSG_NOSIGNAL);
       }
     }
+  }
+
+  // A binary request is heard as the same in `resp`.
+  static std::size_t parse_request(std::string_view input, std::string& resp, Reply& command,
+                                   std::deque<std::uint32_t>& tags) {
+    if (!input.starts_with(binary::kMarker)) {
+      const std::size_t size = parse_reply(input, command);
+      if (size == 0) return 0;
+      tags.push_back(RequestSum::of(input)->tag);
+      command.items.erase(command.items.begin());
+      return size;
+    }
+    std::string_view rest = input;
+    if (parse_reply(resp = binary::take_as_resp(rest), command) == 0) return 0;
+    tags.push_back(std::uint32_t{load<binary::Head>(to_bytes(input).data()).tag});
+    return input.size() - rest.size();
   }
 
   // An answer may hold several replies, or be malformed.

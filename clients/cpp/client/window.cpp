@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "base/resp_framing.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::client {
@@ -50,16 +49,10 @@ Answer::Answer(const Reply& reply) {
   }
 }
 
-Window::Window(std::string_view name) {
-  for (const std::string_view word : {std::string_view("WRITE"), {"ONCE"}, name}) append_word(opening_, word);
-}
-
 void Window::resume(SequenceNumber claim, std::uint64_t last_request) {
   require(!needs_new_claim_ || !fenced_by_.empty(), "no number is given that a lost connection carries");
   last_request_ = last_request;
-  claim_words_.clear();
-  append_word(claim_words_, "CLAIM");
-  append_word(claim_words_, claim.text());
+  claim_ = claim;
   for (const Deferred& write : std::exchange(deferred_, {})) {
     // If a lost connection has used its number, a copy under that number gets the outcome.
     const bool is_decided = write.was_abandoned && write.request <= last_request;
@@ -78,12 +71,12 @@ bool Window::can_add(const Lane& lane) const {
   return last_request_ && unanswered_.size() < kOnceWindow && unanswered_bytes_ < kWindowBytes;
 }
 
-void Window::add(const std::shared_ptr<Lane>& lane, Clauses clauses) {
+void Window::add(const std::shared_ptr<Lane>& lane, std::string_view clauses) {
   Lane::Slot& slot = lane->slots.emplace_back();
   if (lane->halts > 0) {
     slot.outcome = {.status = Status::skipped};
   } else {
-    number({lane, &slot, clauses.words, added_++}, clauses.encoded);
+    number({lane, &slot, added_++}, clauses);
   }
 }
 
@@ -94,13 +87,9 @@ void Window::number(Ticket ticket, std::string_view clauses, std::uint64_t reque
     return;
   }
   if (request == 0) request = ++*last_request_;
-  const std::size_t most =
-      opening_.size() + claim_words_.size() + clauses.size() + 2 * kMostRespFraming + kMostRespDigits;
-  char* const start = room_in(unsent_, unsent_bytes_, most);
-  const auto put = [](char* at, std::string_view words) { return at + words.copy(at, words.size()); };
-  char* const number = put(put_resp_header(start, '*', 6 + ticket.words), opening_);
-  char* const claim = put_resp_digits(number, static_cast<std::int64_t>(request));
-  const std::size_t size = put(put(claim, claim_words_), clauses) - start;
+  const Once once{name_, request, claim_};
+  char* const start = room_in(unsent_, unsent_bytes_, most_write_bytes(once, clauses));
+  const std::size_t size = put_write(start, once, clauses) - start;
   unanswered_.push_back({std::move(ticket), request, size, clauses.size()});
   unanswered_bytes_ += size;
   unsent_bytes_ += size;

@@ -41,12 +41,7 @@ struct Answer {
 // connection has them too, a new claim comes first, and those that it has delivered by then keep theirs.
 class Window {
  public:
-  struct Clauses {
-    std::size_t words;
-    std::string_view encoded;
-  };
-
-  explicit Window(std::string_view name);
+  explicit Window(std::string_view name) : name_(name) {}
 
   // Nothing while numbering has stopped.
   std::optional<std::uint64_t> last_request() const { return last_request_; }
@@ -61,7 +56,7 @@ class Window {
   void on_claim_ended();
 
   bool can_add(const Lane& lane) const;
-  void add(const std::shared_ptr<Lane>& lane, Clauses clauses);
+  void add(const std::shared_ptr<Lane>& lane, std::string_view clauses);
   // Of the oldest write in flight.
   void settle(Answer answer);
 
@@ -89,7 +84,6 @@ class Window {
   struct Ticket {
     std::shared_ptr<Lane> lane;  // Its thread may end first.
     Lane::Slot* slot;
-    std::size_t words;
     std::uint64_t index;  // Among all writes added. Unlike its number, it never changes.
     bool was_abandoned = false;
   };
@@ -106,8 +100,8 @@ class Window {
   void number(Ticket ticket, std::string_view clauses, std::uint64_t request = 0);
   void conclude(const Numbered& write, Answer answer);
 
-  std::string opening_;      // The words of a write that come before its request number,
-  std::string claim_words_;  // and after it.
+  const std::string name_;
+  SequenceNumber claim_;
   std::string fenced_by_;
   std::optional<std::uint64_t> last_request_;
   // The highest number left unanswered on a lost connection. A node may read that connection at any later

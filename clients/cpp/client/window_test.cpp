@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/test_binary.hpp"
+
 namespace tidecast::client {
 namespace {
 
@@ -13,10 +15,8 @@ class WindowTest : public testing::Test {
   WindowTest() { window_.resume(2, 0); }
 
   void add(const std::shared_ptr<Lane>& lane, std::string_view word) {
-    std::string encoded;
-    append_word(encoded, word);
     ASSERT_TRUE(window_.can_add(*lane));
-    window_.add(lane, {1, encoded});
+    window_.add(lane, clauses_of(Write().remove(word)));
   }
 
   // The number and the last word of each write.
@@ -24,7 +24,8 @@ class WindowTest : public testing::Test {
     std::vector<std::string> sent;
     Reply command;
     for (std::string_view bytes = window_.take_unsent(); !bytes.empty();) {
-      bytes.remove_prefix(parse_reply(bytes, command));
+      const std::string resp = binary::take_as_resp(bytes);
+      parse_reply(resp, command);
       sent.push_back(std::string(*command.items[3]) + std::string(*command.items.back()));
     }
     return sent;

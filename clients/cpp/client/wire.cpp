@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/binary_frames.hpp"
+#include "base/binary_words.hpp"
 #include "base/error.hpp"
 #include "base/numbers.hpp"
 #include "base/resp_framing.hpp"
@@ -76,6 +78,15 @@ void append_number(std::string& to, std::int64_t word) {
   append_short(to, [&](char* at) { return put_resp_digits(at, word); });
 }
 
+char* put_write(char* at, const Once& once, std::string_view clauses) {
+  using namespace binary;
+  char* const start = at + sizeof(Head);
+  char* const number = put_bytes(put_code(start, Code::once), once.name);
+  char* const body = put_sequence(put_number(number, static_cast<std::int64_t>(once.request)), once.claim);
+  store_at(reinterpret_cast<std::byte*>(at), Head::of({start, body}, clauses));
+  return body + clauses.copy(body, clauses.size());
+}
+
 std::string_view Reply::word(std::size_t index) const {
   std::string_view rest = text;
   for (; index > 0; --index) {
@@ -86,7 +97,7 @@ std::string_view Reply::word(std::size_t index) const {
   return rest.substr(0, rest.find(' '));
 }
 
-std::uint64_t Reply::number() const { return to_integer(type, text); }
+std::uint64_t Reply::number() const { return type == Type::applied ? sequence : to_integer(type, text); }
 
 std::uint64_t Reply::number_at(std::size_t item) const {
   if (item >= items.size()) malformed();

@@ -1,4 +1,4 @@
-// RESP2 as a client sees it: commands out, replies in.
+// The protocol as a client sees it: commands out, replies in.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "tidecast/sequence_number.hpp"
 
 namespace tidecast::client {
 
@@ -19,14 +21,36 @@ inline char* room_in(std::string& buffer, std::size_t used, std::size_t bytes) {
   return &buffer[used];
 }
 
+// A write is a binary request instead. It lacks only its tag, which its connection gives it.
+struct Once {
+  std::string_view name;
+  std::uint64_t request;
+  SequenceNumber claim;
+};
+constexpr std::size_t most_write_bytes(const Once& once, std::string_view clauses) {
+  constexpr std::size_t kMostFraming = 64;
+  return kMostFraming + once.name.size() + clauses.size();
+}
+// Returns where it stopped.
+char* put_write(char* at, const Once& once, std::string_view clauses);
+
 // Views into the bytes that it was parsed from.
 struct Reply {
-  enum class Type : char { status = '+', error = '-', integer = ':', bulk = '$', array = '*', nil = '_' };
+  enum class Type : char {
+    status = '+',
+    error = '-',
+    integer = ':',
+    bulk = '$',
+    array = '*',
+    nil = '_',
+    applied = '='  // A binary request. It has no text.
+  };
 
   Type type = Type::nil;
   std::string_view text;                               // Of all but an array. An error starts with its code.
   std::vector<std::optional<std::string_view>> items;  // Of an array. Integers come as their digits.
   std::vector<Type> item_types;
+  std::uint64_t sequence = 0;  // If it is `applied`.
 
   bool is_error() const { return type == Type::error; }
   bool is_discarded() const { return is_error("DISCARDED") || (is_error("ERR") && word(1) == "DISCARDED"); }
@@ -37,7 +61,7 @@ struct Reply {
   }
   // Of the text. Empty past its end.
   std::string_view word(std::size_t index) const;
-  // These two throw an Error unless it is an integer, and one that a node could give.
+  // These two throw an Error unless it is an integer or `applied`, and one that a node could give.
   std::uint64_t number() const;
   std::uint64_t number_at(std::size_t item) const;
 };

@@ -1,31 +1,73 @@
 #include "tidecast/write.hpp"
 
+#include <stdexcept>
 #include <utility>
 
-#include "base/resp_framing.hpp"
+#include "base/binary_words.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast {
 namespace {
 
-std::size_t most_bytes(std::string_view word) { return word.size() + kMostRespFraming; }
-std::size_t most_bytes(std::int64_t /*word*/) { return kMostRespDigits + kMostRespFraming; }
-[[gnu::always_inline]] inline char* put_word(char* at, std::string_view word) {
-  return put_resp_bulk(at, word);
+using binary::Code;
+
+// Far more than a node takes. It must be able to say so, and a request has 32 bits for its size.
+constexpr std::size_t kMostBytes = std::size_t{1} << 31;
+
+// Both may be digits.
+struct NameOrOffset : std::string_view {};
+struct TextOrBytes : std::string_view {};
+
+std::size_t most_bytes(Write::Values values) {
+  std::size_t most = binary::kMostFraming;
+  for (const NamedValue& each : values) most += each.name.size() + each.data.size() + binary::kMostFraming;
+  return most;
 }
-[[gnu::always_inline]] inline char* put_word(char* at, std::int64_t word) {
-  return put_resp_digits(at, word);
+template <class Word>
+std::size_t most_bytes(const Word& word) {
+  if constexpr (std::derived_from<Word, std::string_view>) return word.size() + binary::kMostFraming;
+  return binary::kMostFraming;
+}
+
+template <class Word>
+[[gnu::always_inline]] inline char* put_word(char* at, const Word& word) {
+  using namespace binary;
+  if constexpr (std::same_as<Word, Code>) {
+    return put_code(at, word);
+  } else if constexpr (std::same_as<Word, std::string_view>) {
+    return put_bytes(at, word);
+  } else if constexpr (std::same_as<Word, NameOrOffset>) {
+    return put_numeric(at, word);
+  } else if constexpr (std::same_as<Word, TextOrBytes>) {
+    return put_value(at, word);
+  } else if constexpr (std::same_as<Word, SequenceNumber>) {
+    return put_sequence(at, word);
+  } else if constexpr (std::same_as<Word, Write::Values>) {
+    at = put_number(at, std::ssize(word));
+    for (const auto& [name, number, data] : word) {
+      at = put_bytes(at, name);
+      at = number ? put_number(at, *number) : put_value(at, data);
+    }
+    return at;
+  } else {
+    return put_number(at, word);
+  }
 }
 
 }  // namespace
 
-// Inline, so that each verb is framed when this is compiled.
+std::string_view client::clauses_of(const Write& write) { return {write.encoded_.data(), write.size_}; }
+
+[[gnu::always_inline]] inline char* Write::room(std::size_t bytes) {
+  if (size_ + bytes > kMostBytes) throw std::length_error("a write may have 1 MiB, and this has over 2 GiB");
+  return client::room_in(encoded_, size_, bytes);
+}
+
 template <class... Words>
 [[gnu::always_inline]] inline Write& Write::clause(Words... words) {
-  char* at = client::room_in(encoded_, size_, (most_bytes(words) + ...));
+  char* at = room((most_bytes(words) + ...));
   ((at = put_word(at, words)), ...);
   size_ = at - encoded_.data();
-  words_ += sizeof...(words);
   return *this;
 }
 
@@ -34,123 +76,119 @@ Write::Write(Write&& other) noexcept { *this = std::move(other); }
 Write& Write::operator=(Write&& other) noexcept {
   encoded_ = std::exchange(other.encoded_, {});
   size_ = std::exchange(other.size_, 0);
-  words_ = std::exchange(other.words_, 0);
   return *this;
 }
 
-Write& Write::put(std::string_view key, std::string_view value) { return clause("PUT", key, value); }
+Write& Write::put(std::string_view key, std::string_view value) { return clause(Code::put, key, value); }
 
 Write& Write::put_default(std::string_view key, std::string_view value) {
-  return clause("DEFAULT", key, value);
+  return clause(Code::set_default, key, value);
 }
 
-Write& Write::remove(std::string_view key) { return clause("REMOVE", key); }
+Write& Write::remove(std::string_view key) { return clause(Code::remove, key); }
 
 Write& Write::patch(std::string_view key, std::uint32_t offset, std::string_view bytes) {
-  return clause("PATCH", key, offset, bytes);
+  return clause(Code::patch, key, offset, bytes);
 }
 
-Write& Write::put_int(std::string_view key, std::int64_t value) { return clause("PUTINT", key, value); }
+Write& Write::put_int(std::string_view key, std::int64_t value) { return clause(Code::put_int, key, value); }
 
 Write& Write::put_default_int(std::string_view key, std::int64_t value) {
-  return clause("DEFAULTINT", key, value);
+  return clause(Code::default_int, key, value);
 }
 
 Write& Write::patch_int(std::string_view key, std::uint32_t offset, std::int64_t value) {
-  return clause("PATCHINT", key, offset, value);
+  return clause(Code::patch_int, key, offset, value);
 }
 
 Write& Write::add(std::string_view key, std::uint32_t offset, std::int64_t delta) {
-  return clause("ADD", key, offset, delta);
+  return clause(Code::add, key, offset, delta);
 }
 
 Write& Write::at_most(std::string_view key, std::uint32_t offset, std::int64_t most) {
-  return clause("ATMOST", key, offset, most);
+  return clause(Code::at_most, key, offset, most);
 }
 
 Write& Write::at_least(std::string_view key, std::uint32_t offset, std::int64_t least) {
-  return clause("ATLEAST", key, offset, least);
+  return clause(Code::at_least, key, offset, least);
 }
 
 Write& Write::at_most_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                           std::uint32_t bound_offset) {
-  return clause("ATMOSTKEY", key, offset, bound_key, bound_offset);
+  return clause(Code::at_most_key, key, offset, bound_key, bound_offset);
 }
 
 Write& Write::at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                            std::uint32_t bound_offset) {
-  return clause("ATLEASTKEY", key, offset, bound_key, bound_offset);
+  return clause(Code::at_least_key, key, offset, bound_key, bound_offset);
 }
 
 Write& Write::equals(std::string_view key, std::uint32_t offset, std::string_view bytes) {
-  return clause("EQUALS", key, offset, bytes);
-}
-
-Write& Write::clause_of_fields(std::string_view verb, std::string_view key, Values values) {
-  clause(verb, key, std::ssize(values));
-  for (const auto& [name, number, data] : values) number ? clause(name, *number) : clause(name, data);
-  return *this;
+  return clause(Code::equals, key, offset, TextOrBytes{bytes});
 }
 
 Write& Write::put_fields(std::string_view key, Values values) {
-  return clause_of_fields("PUTFIELDS", key, values);
+  return clause(Code::put_fields, key, values);
 }
 
 Write& Write::put_default_fields(std::string_view key, Values values) {
-  return clause_of_fields("DEFAULTFIELDS", key, values);
+  return clause(Code::default_fields, key, values);
 }
 
 Write& Write::patch_fields(std::string_view key, Values values) {
-  return clause_of_fields("PATCHFIELDS", key, values);
+  return clause(Code::patch_fields, key, values);
 }
 
 Write& Write::patch_int(std::string_view key, std::string_view field, std::int64_t value) {
-  return clause("PATCHINT", key, field, value);
+  return clause(Code::patch_int, key, NameOrOffset{field}, value);
 }
 
 Write& Write::add(std::string_view key, std::string_view field, std::int64_t delta) {
-  return clause("ADD", key, field, delta);
+  return clause(Code::add, key, NameOrOffset{field}, delta);
 }
 
 Write& Write::at_most(std::string_view key, std::string_view field, std::int64_t most) {
-  return clause("ATMOST", key, field, most);
+  return clause(Code::at_most, key, NameOrOffset{field}, most);
 }
 
 Write& Write::at_least(std::string_view key, std::string_view field, std::int64_t least) {
-  return clause("ATLEAST", key, field, least);
+  return clause(Code::at_least, key, NameOrOffset{field}, least);
 }
 
 Write& Write::at_most_key(std::string_view key, std::string_view field, std::string_view bound_key,
                           std::string_view bound_field) {
-  return clause("ATMOSTKEY", key, field, bound_key, bound_field);
+  return clause(Code::at_most_key, key, NameOrOffset{field}, bound_key, NameOrOffset{bound_field});
 }
 
 Write& Write::at_least_key(std::string_view key, std::string_view field, std::string_view bound_key,
                            std::string_view bound_field) {
-  return clause("ATLEASTKEY", key, field, bound_key, bound_field);
+  return clause(Code::at_least_key, key, NameOrOffset{field}, bound_key, NameOrOffset{bound_field});
 }
 
 Write& Write::equals(std::string_view key, std::string_view field, std::int64_t value) {
-  return clause("EQUALS", key, field, value);
+  return clause(Code::equals, key, NameOrOffset{field}, value);
 }
 
 Write& Write::equals(std::string_view key, std::string_view field, std::string_view text_or_bytes) {
-  return clause("EQUALS", key, field, text_or_bytes);
+  return clause(Code::equals, key, NameOrOffset{field}, TextOrBytes{text_or_bytes});
 }
 
 Write& Write::unchanged(std::string_view key, SequenceNumber sequence) {
-  return clause("UNCHANGED", key, std::string_view(sequence.text()));
+  return clause(Code::unchanged, key, sequence);
 }
 
-Write& Write::absent(std::string_view key) { return clause("ABSENT", key); }
+Write& Write::absent(std::string_view key) { return clause(Code::absent, key); }
 
 Write& Write::clauses(std::span<const std::string_view> words) {
-  for (const std::string_view word : words) clause(word);
+  std::size_t most = binary::kMostFraming;
+  for (const std::string_view word : words) most += most_bytes(word);
+  const char* const end = binary::put_clauses(room(most), words);
+  size_ = end - encoded_.data();
   return *this;
 }
 
 Write& Write::clear() {
-  size_ = words_ = 0;
+  size_ = 0;
   return *this;
 }
 

@@ -89,7 +89,7 @@ TEST(NamedRows, AnyLayoutsAndRecordsComeBackFromBothFormats) {
     std::string record;
     const std::size_t count = layout.required + random.below(layout.fields().size() - layout.required + 1);
     for (const layouts::Field& field : layout.fields().first(count))
-      record += maker.set(field, awkward_word(field, random));
+      record += maker.set(field, binary::Word(awkward_word(field, random)));
     pairs.emplace_back(fmt::format("{}{}", layout.pattern().prefix(), row), record);
   }
   for (const std::string& text : exports_of(declarations, pairs)) {

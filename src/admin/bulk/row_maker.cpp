@@ -60,12 +60,10 @@ void RowMaker::add(const layouts::Field& field, std::int64_t number) {
 }
 
 Row RowMaker::with_fields() {
-  words_.clear();
-  for (const auto& [field, value] : std::span(values_).first(count_)) {
-    words_.emplace_back(field->name);
-    words_.emplace_back(value);
-  }
-  return {key_, record_.make(layout(), words_), layout_};
+  given_.clear();
+  for (const auto& [field, value] : std::span(values_).first(count_))
+    given_.push_back({field->name, binary::Word(value)});
+  return {key_, record_.make(layout(), given_), layout_};
 }
 
 }  // namespace tidecast::bulk

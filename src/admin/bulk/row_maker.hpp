@@ -59,7 +59,7 @@ class RowMaker {
   const Layout* layout_ = nullptr;
   std::vector<std::pair<const layouts::Field*, std::string>> values_;  // The first `count_` are this row's.
   std::size_t count_ = 0;
-  std::vector<std::string_view> words_;
+  std::vector<layouts::Given> given_;
   layouts::RecordMaker record_;
 };
 

@@ -153,6 +153,7 @@ Wait Connection::run_window() {
   if (session_.has_backlog()) return Wait::progress;
   Window& window = context_.window;
   const Parsed first = window.fill(input_.view());
+  if (first.kind == Parsed::binary) return run_binary();
   if (first.kind != Parsed::request) return handle_unusable(first);
   needed_ = 1;
   if (session_.replies().awaited() == 0 && wait_ != Wait::progress) window.prefetch_reads(context_.reader);
@@ -167,22 +168,49 @@ Wait Connection::run_window() {
     } else if (session_.replies().has_sums() || window.has_broken_sum(index)) {
       return refuse_damaged();
     }
-    const Wait wait = session_.execute(window.words(index));
-    if (wait != Wait::nothing && wait != Wait::turn) return wait;
-    input_.consume(window.bytes(index));
-    context_.has_worked = true;
-    // The next request inherits neither the grant nor the room, for which others may be waiting.
-    if (session_.grant().size() > 0 && !session_.in_transaction()) [[unlikely]] {
-      session_.grant().finish();
-      input_.shrink();
-      return Wait::turn;
-    }
+    const Wait wait = take_request(window.bytes(index), session_.execute(window.words(index)));
     if (wait != Wait::nothing) return wait;
   }
   return Wait::nothing;
 }
 
-Wait Connection::handle_unusable(const Parsed& parsed) {
+Wait Connection::run_binary() try {
+  needed_ = 1;
+  for (std::size_t left = Window::kMostRequests; left > 0 && input_.view().starts_with(binary::kMarker);
+       --left) {
+    Bytes rest = to_bytes(input_.view());
+    const std::optional<binary::Head> head = take<binary::Head>(rest);
+    if (!head) return handle_unusable({Parsed::incomplete, sizeof *head});
+    if (!head->is_sound()) return refuse_damaged();
+    const std::size_t size = sizeof *head + head->size;
+    if (size > kMaxRequestBytes)
+      return handle_unusable({Parsed::oversized, sizeof *head, kRequestTooLarge, {head->size}}, &*head);
+    if (size > input_.size()) return handle_unusable({Parsed::incomplete, size});
+    if (session_.replies().size() >= share()) return Wait::output;
+    session_.take_tag(head->tag, true);
+    const Wait wait = take_request(size, session_.execute({*head, to_text(rest.first(head->size))}));
+    if (wait != Wait::nothing) return wait;
+  }
+  return Wait::nothing;
+} catch (const Damaged&) {
+  return refuse_damaged();
+}
+
+// Unless `wait` says that it must be offered again.
+inline Wait Connection::take_request(std::size_t bytes, Wait wait) {
+  if (wait != Wait::nothing && wait != Wait::turn) return wait;
+  input_.consume(bytes);
+  context_.has_worked = true;
+  // The next request inherits neither the grant nor the room, for which others may be waiting.
+  if (session_.grant().size() > 0 && !session_.in_transaction()) [[unlikely]] {
+    session_.grant().finish();
+    input_.shrink();
+    return Wait::turn;
+  }
+  return wait;
+}
+
+Wait Connection::handle_unusable(const Parsed& parsed, const binary::Head* head) {
   if (parsed.kind == Parsed::malformed) return hang_up(parsed.problem);
   if (!session_.authenticated() && (parsed.kind == Parsed::oversized || parsed.size > kMaxBytesBeforeLogin)) {
     return hang_up("NOAUTH Authentication required: until then a request is limited to 4096 bytes");
@@ -192,7 +220,8 @@ Wait Connection::handle_unusable(const Parsed& parsed) {
     return Wait::input;
   }
   if (session_.replies().size() >= share()) return Wait::output;
-  if (session_.replies().has_sums()) {
+  if (head) session_.take_tag(head->tag, true);
+  if (session_.replies().has_sums() && !head) {
     needed_ = kMostRespFraming + RequestSum::kFramedBytes;
     if (input_.size() < needed_) return Wait::input;
     const std::optional<RequestSum> sum = RequestSum::of(input_.view());

@@ -68,7 +68,9 @@ class Connection {
   void note_call();
   Wait run_requests();
   Wait run_window();
-  Wait handle_unusable(const Parsed& parsed);
+  Wait run_binary();
+  Wait take_request(std::size_t bytes, Wait wait);
+  Wait handle_unusable(const Parsed& parsed, const binary::Head* head = nullptr);
   Wait pass_over(std::size_t bytes);
   Wait refuse_damaged();
   Wait hang_up(std::string_view error);

@@ -47,7 +47,7 @@ std::optional<Wait> Session::follow_answer() {
   return std::nullopt;
 }
 
-Wait Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) try {
+Wait Session::submit_write(const auto& clauses, std::span<const std::uint16_t> parts) try {
   if (!refusal_.empty()) [[unlikely]] {
     if (const std::optional<Wait> wait = follow_answer()) return *wait;
   }
@@ -62,6 +62,13 @@ Wait Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) 
   return Wait::nothing;
 } catch (const WriteBuilder::Refused& refused) {
   return ask_about(refused, parts);
+}
+
+Wait Session::write_binary(const BinaryRequest& request) {
+  if (request.head.kind != binary::Head::kWrite)
+    fail("ERR unknown kind of binary request: {}", request.head.kind + 0);
+  if (transaction_) fail("ERR a binary request is not allowed inside MULTI");
+  return submit_write(request, {});
 }
 
 Wait Session::write_fields(Words words) {
@@ -124,7 +131,7 @@ Wait Session::exec(Words /*words*/) try {
   } else if (transaction_->has_writes()) {
     std::vector<std::string_view>& queued = context_.queued_words;
     transaction_->list_words(queued);
-    wait = submit_write(queued, transaction_->parts());
+    wait = submit_write(Words(queued), transaction_->parts());
   } else if (transaction_->has_reads()) {
     wait = serve_queued_reads();
   } else {

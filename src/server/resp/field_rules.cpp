@@ -45,9 +45,12 @@ const Layout& FieldRules::active_layout(std::string_view key) const {
   return *layout;
 }
 
-void FieldRules::refuse_integer(std::string_view key, std::string_view word) {
-  attempt(
-      [&] { fail("the field {} of {} is not an INT", field_of(active_layout(key), word).name, quote(key)); });
+void FieldRules::refuse_integer(std::string_view key, Word word) {
+  attempt([&] {
+    Word::Digits digits;
+    fail("the field {} of {} is not an INT", field_of(active_layout(key), word.text(digits)).name,
+         quote(key));
+  });
 }
 
 void FieldRules::refuse_raw(std::string_view key, bool is_patch) {
@@ -91,51 +94,49 @@ void FieldRules::check_lone_integer(std::string_view key) {
   });
 }
 
-writes::WriteEncoder FieldRules::add(Verb verb, std::string_view key, Words fields,
+writes::WriteEncoder FieldRules::add(Verb verb, std::string_view key, Values fields,
                                      writes::WriteEncoder encoder, WriteTally& tally) {
-  encoder.hash_instead(verb, key, fields);
   attempt([&] {
     const Layout& layout = active_layout(key);
     writes::Clause clause{.verb = verb, .key = key};
     if (verb == Verb::patch) return add_patches(clause, layout, fields, encoder, tally);
-    verb == Verb::equals ? make_comparison(clause, layout, fields) : make_whole(clause, layout, fields);
+    verb == Verb::equals ? make_comparison(clause, layout, fields[0]) : make_whole(clause, layout, fields);
     tally.add_bytes(clause.bytes.size());
     encoder.add(clause);
   });
-  encoder.resume_hash();
   return encoder;
 }
 
-void FieldRules::make_whole(writes::Clause& clause, const Layout& layout, Words fields) {
+void FieldRules::make_whole(writes::Clause& clause, const Layout& layout, Values fields) {
   clause.bytes = record_.make(layout, fields);
   if (clause.verb == Verb::set_default && layout.required < layout.fields().size())
     clause.number = std::min<std::int64_t>(std::ssize(clause.bytes), layout.fields().back().least_end());
 }
 
-void FieldRules::make_comparison(writes::Clause& clause, const Layout& layout, Words name_and_value) {
-  const Field& field = sized_field(layout, name_and_value[0]);
+void FieldRules::make_comparison(writes::Clause& clause, const Layout& layout, const layouts::Given& given) {
+  const Field& field = sized_field(layout, given.name);
   clause.offset = field.offset;
-  clause.bytes = record_.set(field, name_and_value[1]);
+  clause.bytes = record_.set(field, given.value);
   // Only zeros follow a text's first.
   if (field.type == layouts::Type::text && field.size > writes::kMaxEqualsBytes)
-    clause.bytes = clause.bytes.substr(0, name_and_value[1].size() + 1);
+    clause.bytes = clause.bytes.substr(0, std::min(clause.bytes.find('\0'), clause.bytes.size()) + 1);
   WriteTally::check_equals(clause.bytes.size());
 }
 
 // Fields that follow each other in the record too are one patch.
-void FieldRules::add_patches(writes::Clause patch, const Layout& layout, Words fields,
+void FieldRules::add_patches(writes::Clause patch, const Layout& layout, Values fields,
                              writes::WriteEncoder& encoder, WriteTally& tally) {
   const auto add_patch = [&] {
     tally.add_bytes(patch.bytes.size());
     encoder.add(patch);
   };
   std::bitset<Layout::kMostFields> is_given;
-  for (; !fields.empty(); fields = fields.subspan(2)) {
-    const Field& field = sized_field(layout, fields[0]);
+  for (const auto& [name, value] : fields) {
+    const Field& field = sized_field(layout, name);
     auto was_given = is_given[&field - layout.fields().data()];
     if (was_given) fail("the field {} is given twice", field.name);
     was_given = true;
-    const std::string_view bytes = record_.set(field, fields[1]);
+    const std::string_view bytes = record_.set(field, value);
     if (!patch.bytes.empty() && patch.bytes.end() == bytes.begin()) {
       patch.bytes = {patch.bytes.begin(), bytes.end()};
       continue;

@@ -2,7 +2,7 @@
 
 #include "layouts/layouts.hpp"
 #include "layouts/record.hpp"
-#include "resp/words.hpp"
+#include "resp/clause_reader.hpp"
 #include "resp/write_tally.hpp"
 #include "writes/write_encoder.hpp"
 
@@ -12,6 +12,8 @@ namespace tidecast::resp {
 // thrown, and the results that follow it mean nothing.
 class FieldRules {
  public:
+  using Values = std::span<const layouts::Given>;
+
   // The layouts must outlast the write.
   void begin_write(const layouts::Layouts& layouts) {
     layouts_ = &layouts;
@@ -21,8 +23,7 @@ class FieldRules {
   const std::string& refusal() const { return refusal_; }
 
   // For a guard, a sum or PATCHINT, whose `word` has that id. Returns the offset.
-  [[gnu::always_inline]] std::uint32_t integer(std::string_view key, std::string_view word,
-                                               layouts::FieldId id) {
+  [[gnu::always_inline]] std::uint32_t integer(std::string_view key, Word word, layouts::FieldId id) {
     const layouts::Layout* const layout = layouts_->of_key(key);
     const layouts::Field* const field = layout && layout->is_active ? layout->find(id) : nullptr;
     if (field && field->type == layouts::Type::integer) [[likely]]
@@ -51,19 +52,19 @@ class FieldRules {
   }
   [[gnu::cold]] void refuse_amount(std::int64_t amount);
 
-  // For PUTFIELDS, DEFAULTFIELDS, PATCHFIELDS and EQUALS with a name. `fields` are names and values in turns.
-  // The tally has the clause and its key. The encoder is passed by value, so its caller's stays in registers.
-  writes::WriteEncoder add(writes::Verb verb, std::string_view key, Words fields,
+  // For PUTFIELDS, DEFAULTFIELDS, PATCHFIELDS and EQUALS with a name. The
+  // tally has the clause and its key. The encoder is passed by value, so its caller's stays in registers.
+  writes::WriteEncoder add(writes::Verb verb, std::string_view key, Values fields,
                            writes::WriteEncoder encoder, WriteTally& tally);
 
  private:
   void attempt(auto rule);
   const layouts::Layout& active_layout(std::string_view key) const;
-  [[gnu::cold]] void refuse_integer(std::string_view key, std::string_view word);
+  [[gnu::cold]] void refuse_integer(std::string_view key, Word word);
   [[gnu::cold]] void refuse_raw(std::string_view key, bool is_patch);
-  void make_whole(writes::Clause& clause, const layouts::Layout& layout, Words fields);
-  void make_comparison(writes::Clause& clause, const layouts::Layout& layout, Words name_and_value);
-  void add_patches(writes::Clause patch, const layouts::Layout& layout, Words fields,
+  void make_whole(writes::Clause& clause, const layouts::Layout& layout, Values fields);
+  void make_comparison(writes::Clause& clause, const layouts::Layout& layout, const layouts::Given& given);
+  void add_patches(writes::Clause patch, const layouts::Layout& layout, Values fields,
                    writes::WriteEncoder& encoder, WriteTally& tally);
 
   const layouts::Layouts* layouts_ = nullptr;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.hpp"
+#include "base/binary_frames.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -129,7 +129,8 @@ std::string_view Remainder::problem() const { return line ? kNotHttp : kNoLength
 
 Parsed Parser::parse(std::string_view input) {
   if (input.empty()) return {Parsed::incomplete, 1};
-  return input.front() == '*' ? parse_array(input) : parse_inline(input);
+  if (input.front() == '*') return parse_array(input);
+  return input.front() == binary::kMarker ? Parsed{Parsed::binary} : parse_inline(input);
 }
 
 void Parser::clear() {
@@ -173,9 +174,7 @@ Parsed Parser::parse_array(std::string_view input) {
     if (length > kMaxValueBytes || end > kMaxRequestBytes) {
       return {Parsed::oversized,
               scanned(),
-              length > kMaxValueBytes
-                  ? "ERR argument too large: the limit is 262144 bytes for a value, and 1024 for a key"
-                  : "ERR request too large: the limit is 1048576 bytes of keys and values in a write",
+              length > kMaxValueBytes ? kArgumentTooLarge : kRequestTooLarge,
               {length + 2, static_cast<std::uint64_t>(&words.back() - &word)}};
     }
     if (end > input.size()) return {Parsed::incomplete, end};

@@ -16,6 +16,11 @@ constexpr std::size_t kMaxRequestBytes = kMaxWriteBytes + 128 * kMaxClauses;
 constexpr std::size_t kMaxRequestWords = 5 + 5 * kMaxClauses;  // With a sum, and WRITE INMULTI TICKET ticket.
 constexpr std::size_t kMaxInlineBytes = 64 * 1024;
 
+constexpr std::string_view kArgumentTooLarge =
+    "ERR argument too large: the limit is 262144 bytes for a value, and 1024 for a key";
+constexpr std::string_view kRequestTooLarge =
+    "ERR request too large: the limit is 1048576 bytes of keys and values in a write";
+
 // What is left of an oversized request. It is passed over as it arrives, and never stored.
 struct Remainder {
   std::uint64_t bytes = 0;  // Of the current word.
@@ -35,6 +40,7 @@ struct Parsed {
     incomplete,  // Not worth trying again with less than `size` bytes.
     oversized,   // Answer `problem`, drop `size` bytes, then pass over `remainder`.
     malformed,   // Answer `problem` and hang up: the next request cannot be found.
+    binary,      // It has the frame of base/binary_frames.hpp, and no words.
   };
   Kind kind;
   std::size_t size = 0;

@@ -1,7 +1,7 @@
 #include "resp/replies.hpp"
 
+#include "base/binary_frames.hpp"
 #include "base/error.hpp"
-#include "base/resp_sums.hpp"
 #include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
@@ -58,9 +58,11 @@ void Replies::end_summed_reply(std::uint32_t crc) {
 }
 
 void Replies::keep_place(Form form, std::span<const std::uint16_t> parts) {
-  if (held_.size() > marked_bytes_ || form.elements > 0 || form.question > 0 || tag_ != tag_to_keep_) {
-    marks_.append(
-        to_text(bytes_of(Mark{asked_, held_.size() - marked_bytes_, form, tag_.value_or(0), has_sums()})));
+  if (held_.size() > marked_bytes_ || form.elements > 0 || form.question > 0 || tag_ != tag_to_keep_ ||
+      is_binary_ != keeps_binary_) {
+    marks_.append(to_text(bytes_of(
+        Mark{asked_, held_.size() - marked_bytes_, form, tag_.value_or(0), has_sums(), is_binary_})));
+    keeps_binary_ = is_binary_;
     if (!parts.empty()) marks_.append(to_text(std::as_bytes(parts)));
     marked_bytes_ = held_.size();
   }
@@ -72,8 +74,13 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
   require(batch.outcomes.size() == batch.count, "a batch is answered with one outcome for each request");
   Encoder out(ready_, resp3);
   std::size_t failed_guards = 0;
-  for (const writes::Outcome& outcome : batch.outcomes) {
+  for (std::size_t at = 0; at < batch.count; ++at) {
+    const writes::Outcome& outcome = batch.outcomes[at];
     const Form form = reach_next_place();
+    if (fills_binary_ && outcome.status == writes::Status::done) {
+      at += put_run(std::span(batch.outcomes).subspan(at)) - 1;
+      continue;
+    }
     const std::size_t before = ready_.size();
     if (outcome.status != writes::Status::done) {
       failed_guards += outcome.status == writes::Status::guard;
@@ -91,6 +98,25 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
   return failed_guards;
 }
 
+// For the first outcome, whose place has been reached, and all that follow from it. Returns their count.
+std::size_t Replies::put_run(std::span<const writes::Outcome> outcomes) {
+  binary::Run run{.count = 1, .first = outcomes[0].number};
+  const auto most = std::min<std::uint64_t>({outcomes.size(), next_marked() - answered_ + 1, UINT16_MAX});
+  while (run.count < most && outcomes[run.count].status == writes::Status::done &&
+         outcomes[run.count].number == run.first + run.count)
+    ++run.count;
+  run.check = run.check_for(*tag_to_fill_);
+  ready_.append(to_text(bytes_of(run)));
+  *tag_to_fill_ += run.count;
+  answered_ += run.count - 1;
+  last_written_ = std::max(last_written_, run.first + run.count - 1);
+  return run.count;
+}
+
+std::uint64_t Replies::next_marked() const {
+  return marks_.empty() ? asked_ : load<Mark>(to_bytes(marks_.view()).data()).request;
+}
+
 void Replies::encode_parts(Form form, std::uint64_t sequence, Encoder out) const {
   out.array(form.elements);
   Bytes parts = to_bytes(marks_.view()).first(form.elements * sizeof(std::uint16_t));
@@ -106,6 +132,7 @@ Replies::Form Replies::reach_next_place() {
   release_held(mark.held_before);
   marked_bytes_ -= mark.held_before;
   if (mark.has_tag) tag_to_fill_ = mark.tag;
+  fills_binary_ = mark.is_binary != 0;
   return mark.form;
 }
 

@@ -22,7 +22,10 @@ class Replies {
   // The same for a reply that was summed in pieces.
   void end_summed_reply(std::uint32_t crc);
   // For the replies and places from now on. A connection that has had one sum has them for good.
-  void take_tag(std::uint32_t tag) { tag_ = tag; }
+  void take_tag(std::uint32_t tag, bool is_binary) {
+    tag_ = tag;
+    is_binary_ = is_binary;
+  }
   bool has_sums() const { return tag_.has_value(); }
   // Keeps a place for the outcome of a write sent to the node. For EXEC, `parts` are the transaction's.
   void await(std::span<const std::uint16_t> parts = {}) {
@@ -60,17 +63,21 @@ class Replies {
     std::uint32_t elements = 0;  // EXEC: an array of this many. Its parts follow its mark.
     std::uint32_t question = 0;
   };
-  // Only a request that follows held replies, or has a special form or an unexpected tag, needs a mark.
+  // Only a request that follows held replies, or has a special form or an unexpected tag or kind, needs a
+  // mark.
   struct Mark {
     std::uint64_t request;
     std::uint64_t held_before;
     Form form;
-    std::uint32_t tag, has_tag;
+    std::uint32_t tag;
+    std::uint16_t has_tag, is_binary;
   };
 
   static void append_sum(ByteQueue& queue, std::size_t reply_bytes, std::uint32_t tag);
   void keep_place(Form form, std::span<const std::uint16_t> parts);
   void encode_parts(Form form, std::uint64_t sequence, Encoder out) const;
+  std::size_t put_run(std::span<const writes::Outcome> outcomes);
+  std::uint64_t next_marked() const;
   Form reach_next_place();
   void release_held(std::size_t bytes);
 
@@ -85,6 +92,7 @@ class Replies {
   std::optional<std::uint32_t> tag_;
   // Those that the next place to be kept, and to be filled, have unless a mark says otherwise.
   std::optional<std::uint32_t> tag_to_keep_, tag_to_fill_;
+  bool is_binary_ = false, keeps_binary_ = false, fills_binary_ = false;  // Likewise.
 };
 
 }  // namespace tidecast::resp

@@ -151,13 +151,12 @@ Session::~Session() {
   end_waiting_read();
 }
 
-Wait Session::execute(Words words) {
-  if (words.empty()) return Wait::nothing;
+Wait Session::answer(auto dispatch) {
   Wait wait = Wait::turn;  // Errors cost microseconds, so a flood of them must not hold the thread.
   context_.submitter.is_unjudged = false;
   try {
     const std::size_t before = replies_.encoded_bytes();
-    wait = dispatch(words);
+    wait = dispatch();
     replies_.end_reply(before);
   } catch (const Error& error) {
     reject(with_code(error.what()));
@@ -168,6 +167,32 @@ Wait Session::execute(Words words) {
   }
   if (waiting_read_ && wait != Wait::progress) end_waiting_read();
   return wait;
+}
+
+Wait Session::execute(Words words) {
+  return words.empty() ? Wait::nothing : answer([&] { return dispatch(words); });
+}
+
+Wait Session::execute(const BinaryRequest& request) {
+  return answer([&] {
+    try {
+      if (!(Role::write <= role_)) refuse_role("WRITE", Role::write);
+      return write_binary(request);
+    } catch (const Error&) {
+      if (!request.head.covers(request.clauses)) throw Damaged();
+      throw;
+    }
+  });
+}
+
+void Session::refuse_role(std::string_view command, Role role) const {
+  if (!context_.credentials->passwords) {
+    fail(
+        "NOPERM this node has no passwords_file, so only its own user and root may write, and table_group "
+        "may read");
+  }
+  if (!authenticated()) fail("NOAUTH Authentication required.");
+  fail("NOPERM {} needs the {} role", command, role == Role::admin ? "admin" : "write");
 }
 
 Wait Session::dispatch(Words words) {
@@ -181,15 +206,7 @@ Wait Session::dispatch(Words words) {
   const auto describes_library = [&] {
     return words.size() > 1 && is(words[0], "CLIENT") && (is(words[1], "SETINFO") || is(words[1], "RAW"));
   };
-  if (!(found->role <= role_) && !describes_library()) {
-    if (!context_.credentials->passwords) {
-      fail(
-          "NOPERM this node has no passwords_file, so only its own user and root may write, and table_group "
-          "may read");
-    }
-    if (!authenticated()) fail("NOAUTH Authentication required.");
-    fail("NOPERM {} needs the {} role", found->name, found->role == Role::admin ? "admin" : "write");
-  }
+  if (!(found->role <= role_) && !describes_library()) refuse_role(found->name, found->role);
   if (words.size() < found->least_words || words.size() > found->most_words) {
     fail("ERR wrong number of arguments: the command is {}{}", found->name, found->arguments);
   }

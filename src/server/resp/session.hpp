@@ -23,10 +23,12 @@ class Session {
 
   // Wait::nothing and Wait::turn mean that the request was taken. Otherwise it must be offered again.
   Wait execute(Words words);
+  // The same, but it may throw Damaged, and has then done nothing.
+  Wait execute(const BinaryRequest& request);
   // Of the next request to be executed or rejected, which has a sum. Its client gets bytes as they are
   // stored.
-  void take_tag(std::uint32_t tag) {
-    replies_.take_tag(tag);
+  void take_tag(std::uint32_t tag, bool is_binary = false) {
+    replies_.take_tag(tag, is_binary);
     asked_for_raw_ = true;
   }
   // Answers a request with an error.
@@ -72,7 +74,9 @@ class Session {
  private:
   struct Command;
   static const Command* find_command(std::string_view verb);
+  Wait answer(auto dispatch);
   Wait dispatch(Words words);
+  [[noreturn]] void refuse_role(std::string_view command, Role role) const;
 
   // Each gets the whole request, and throws an Error for the client.
   Wait write(Words words);
@@ -143,7 +147,8 @@ class Session {
   Wait room_to_write();
   Wait obstacle_to_writing() const;
   Wait room_to_queue(std::size_t bytes);
-  Wait submit_write(Words clauses, std::span<const std::uint16_t> parts);
+  Wait submit_write(const auto& clauses, std::span<const std::uint16_t> parts);
+  Wait write_binary(const BinaryRequest& request);
   Wait ask_about(const WriteBuilder::Refused& refused, std::span<const std::uint16_t> parts);
   std::optional<Wait> follow_answer();
   Wait advance_declaration(Words words);

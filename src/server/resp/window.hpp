@@ -11,6 +11,8 @@ namespace tidecast::resp {
 // The next few requests of a pipeline, parsed together so that the cache misses of their reads overlap.
 class Window {
  public:
+  static constexpr std::size_t kMostRequests = 16;
+
   // Takes whole requests from the front of `input`. Returns what it made of the first.
   Parsed fill(std::string_view input);
   void prefetch_reads(Reader& reader);
@@ -34,7 +36,7 @@ class Window {
   };
 
   Parser parser_;
-  std::array<Request, 16> requests_{};
+  std::array<Request, kMostRequests> requests_{};
   std::size_t count_ = 0;
   std::vector<Range> ranges_;
 };

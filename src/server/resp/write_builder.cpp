@@ -5,66 +5,28 @@
 #include <limits>
 
 #include "base/integer.hpp"
+#include "resp/parser.hpp"
 #include "writes/write_encoder.hpp"
 
 namespace tidecast::resp {
 namespace {
 
+using binary::Code;
 using writes::Verb;
 using Limits = std::numeric_limits<std::int64_t>;
 
 // Each removes up to 130 entries, and every node applies a write in one go, within the staleness bound.
 constexpr std::size_t kMaxForgets = 16;
 
-// What a clause's last words are.
-enum class Operand : std::uint8_t { other, number, fields };
-
-struct Grammar {
-  std::string_view name;
-  Verb verb;
-  std::size_t words;
-  std::string_view arguments;
-  Operand operand = Operand::other;
-};
-
-// The busiest come first.
-constexpr std::array<Grammar, 20> kClauses{{
-    {"ADD", Verb::add, 4, "key field delta", Operand::number},
-    {"ONCE", Verb::once, 3, "client n CLAIM claim"},
-    {"PATCHFIELDS", Verb::patch, 5, "key count name value [name value ...]", Operand::fields},
-    {"ATMOST", Verb::at_most, 4, "key field n", Operand::number},
-    {"ATLEAST", Verb::at_least, 4, "key field n", Operand::number},
-    {"ATMOSTKEY", Verb::at_most_loaded, 5, "key field bound_key bound_field"},
-    {"ATLEASTKEY", Verb::at_least_loaded, 5, "key field bound_key bound_field"},
-    {"PUTFIELDS", Verb::put, 5, "key count name value [name value ...]", Operand::fields},
-    {"DEFAULTFIELDS", Verb::set_default, 5, "key count name value [name value ...]", Operand::fields},
-    {"PATCH", Verb::patch, 4, "key offset bytes"},
-    {"PUT", Verb::put, 3, "key value"},
-    {"DEFAULT", Verb::set_default, 3, "key value"},
-    {"REMOVE", Verb::remove, 2, "key"},
-    {"UNCHANGED", Verb::unchanged, 3, "key seq"},
-    {"ABSENT", Verb::absent, 2, "key"},
-    {"FORGET", Verb::forget, 2, "client"},
-    {"EQUALS", Verb::equals, 4, "key field value"},
-    {"PUTINT", Verb::put, 3, "key n", Operand::number},
-    {"DEFAULTINT", Verb::set_default, 3, "key n", Operand::number},
-    {"PATCHINT", Verb::patch, 4, "key field n", Operand::number},
-}};
-
 // One that is merely past the value's end is left to fail as a guard.
-[[gnu::always_inline]] inline std::uint32_t to_offset(std::string_view word) {
-  // Most have three digits at most, and those take no branch on their length.
-  if (const std::size_t size = word.size(); size - 1 < 3) {
-    const auto digit = [&](std::size_t at) { return static_cast<unsigned char>(word[at]) - unsigned{'0'}; };
-    const unsigned hundreds = digit(0), tens = digit((size - 1) / 2), units = digit(size - 1);
-    if (hundreds <= 9 && tens <= 9 && units <= 9)
-      return hundreds * 100 * ((size - 1) / 2) + tens * 10 * (size / 2) + units;
-  }
+[[gnu::always_inline]] inline std::uint32_t to_offset(Word word) {
   return to_number(word, "an offset", 0, std::numeric_limits<std::int32_t>::max());
 }
 
 // Offsets have digits, and a word that is neither gets the error of an offset.
-[[gnu::always_inline]] inline bool is_name(std::string_view word) { return !word.empty() && word[0] >= 'A'; }
+[[gnu::always_inline]] inline bool is_name(Word word) {
+  return !word.is_number() && !word.bytes().empty() && word.bytes()[0] >= 'A';
+}
 
 [[gnu::always_inline]] inline void check_scope(const writes::Clause& clause, const Scope& scope) {
   if (clause.verb <= Verb::add) {
@@ -116,143 +78,185 @@ constexpr std::size_t kRoomBytes = kMaxWriteBytes + kMostEncoded * writes::Write
 
 }  // namespace
 
-// What is left of a write's words, and where their clauses go.
+// What is left of a write's binary words, and where their clauses go.
 //
 // A ONCE write's hash depends on its words alone, so that a copy matches its receipt under any layouts. For
-// the same reason a write is taken to its end after the layouts have refused it.
+// the same reason a write is taken to its end after the layouts have refused it. If it names a field, the
+// hash is that of its binary words. Otherwise it is the one that earlier releases gave it.
 class WriteBuilder::Build {
  public:
-  Build(WriteBuilder& builder, Words words, Tally& tally, const Scope& scope)
+  Build(WriteBuilder& builder, std::string_view clauses, Tally& tally, const Scope& scope)
       : builder_(builder),
-        words_(words),
+        clauses_(clauses),
+        body_(clauses),
+        words_(clauses),
         tally_(tally),
         scope_(scope),
         rules_(builder.rules_),
-        encoder_(builder.room_.get()),
-        amendment_(builder.amendments_.data()) {}
+        encoder_(builder.room_.get()) {}
 
-  [[gnu::always_inline]] Bytes run() {
-    while (!words_.empty()) {
-      if (!take_any(std::make_index_sequence<kClauses.size()>()))
-        fail("ERR unknown clause {} at index {}", quote(words_[0]), tally_.clauses - tally_.further_fields);
-    }
+  [[gnu::always_inline]] Bytes run(const binary::Head* head) {
+    while (!words_.is_at_end()) take_clause();
     std::byte* const room = builder_.room_.get();
     if (lacks_book_) mark_lack_of_book(room);
-    const Bytes write = encoder_.finish();
+    const std::uint64_t hash = head || names_field_ ? binary::hash_of(body_) : 0;
+    if (head && !head->covers({clauses_.begin(), body_.begin()}, hash)) throw Damaged();
+    const Bytes write = encoder_.finish(names_field_ ? std::optional(hash) : std::nullopt);
     if (!rules_.refusal().empty()) throw Refused(rules_.refusal(), cut_to_question(room));
-    for (const Amendment& each : std::span(builder_.amendments_.data(), amendment_)) {
-      store_at(each.clause + offsetof(writes::ClauseHead, offset), each.offset);
-      if (writes::EncodedClause(each.clause).verb() == Verb::unchanged)
-        store_at<std::int64_t>(each.clause + offsetof(writes::ClauseHead, number), kMaxSequence);
-    }
+    for (std::byte* const clause : builder_.foreign_)
+      store_at<std::int64_t>(clause + offsetof(writes::ClauseHead, number), kMaxSequence);
     return write;
   }
 
  private:
-  // Each kind of clause gets its own code, with only the checks that apply to it.
-  template <std::size_t... kIndex>
-  [[gnu::always_inline]] bool take_any(std::index_sequence<kIndex...> /*indexes*/) {
-    return ((is(words_[0], kClauses[kIndex].name) && (take(kClauses[kIndex]), true)) || ...);
-  }
-
-  [[gnu::always_inline]] void take(const Grammar& grammar) {
-    if (words_.size() < grammar.words) refuse_words(grammar);
-    if (grammar.operand == Operand::fields) return take_fields(grammar);
-    if (grammar.verb == Verb::equals && is_name(words_[2])) return add_typed(Verb::equals, 2, 1);
-    const Words words = words_;
-    words_ = words_.subspan(grammar.words);
-    if (grammar.verb == Verb::at_most_loaded || grammar.verb == Verb::at_least_loaded)
-      add_at({.verb = Verb::load, .key = words[3]}, words[4], true);
-
-    writes::Clause clause{.verb = grammar.verb, .key = words[1]};
-    const bool is_number = grammar.operand == Operand::number;
-    const std::string_view operand = words[grammar.words - 1];
-    const std::int64_t number = is_number ? to_amount(operand) : 0;
-    const std::string_view bytes = is_number ? to_text(bytes_of(number)) : operand;
-    switch (grammar.verb) {
-      case Verb::put:
-      case Verb::set_default:
-        clause.bytes = bytes;
-        add(clause);
-        return is_number ? rules_.check_lone_integer(clause.key) : rules_.check_raw_value(clause.key);
-      case Verb::remove: add(clause); return rules_.check_removal(clause.key);
-      case Verb::patch: clause.bytes = bytes; return add_at(clause, words[2], is_number);
-      case Verb::equals:
-        clause.offset = to_offset(words[2]);
-        clause.bytes = bytes;
-        add(clause);
-        return rules_.check_raw_comparison(clause.key, clause.offset, bytes.size());
-      case Verb::add:
-      case Verb::at_most:
-      case Verb::at_least: clause.number = number; return add_at(clause, words[2], true);
-      case Verb::at_most_loaded:
-      case Verb::at_least_loaded: return add_at(clause, words[2], true);
-      case Verb::unchanged: return add_unchanged(clause, to_sequence(operand));
-      case Verb::once: return add_once(clause, to_number(operand, "a request number", 1, kMaxSequence));
-      default: return add(clause);
+  // Each kind of clause gets its own code, with only the checks that apply to it. It takes all its words
+  // before it judges any.
+  [[gnu::always_inline]] void take_clause() {
+    switch (words_.code()) {
+      case Code::once: return take_once();
+      case Code::put: return take_value(Verb::put);
+      case Code::set_default: return take_value(Verb::set_default);
+      case Code::remove: return rules_.check_removal(take_key(Verb::remove));
+      case Code::patch: return take_patch();
+      case Code::put_int: return take_lone_integer(Verb::put);
+      case Code::default_int: return take_lone_integer(Verb::set_default);
+      case Code::patch_int: return take_amount(Verb::patch);
+      case Code::put_fields: return take_fields(Verb::put);
+      case Code::default_fields: return take_fields(Verb::set_default);
+      case Code::patch_fields: return take_fields(Verb::patch);
+      case Code::add: return take_amount(Verb::add);
+      case Code::at_most: return take_amount(Verb::at_most);
+      case Code::at_least: return take_amount(Verb::at_least);
+      case Code::at_most_key: return take_bound(Verb::at_most_loaded);
+      case Code::at_least_key: return take_bound(Verb::at_least_loaded);
+      case Code::equals: return take_equals();
+      case Code::unchanged: return take_unchanged();
+      case Code::absent: take_key(Verb::absent); return;
+      case Code::forget: take_key(Verb::forget); return;
+      default: words_.refuse_clause(tally_.clauses - tally_.further_fields);
     }
   }
 
-  [[noreturn]] static void refuse_words(const Grammar& grammar) {
-    fail("ERR wrong number of arguments: the clause is {} {}", grammar.name, grammar.arguments);
+  [[gnu::always_inline]] std::string_view take_key(Verb verb) {
+    const std::string_view key = words_.bytes();
+    add({.verb = verb, .key = key});
+    return key;
+  }
+
+  [[gnu::always_inline]] void take_value(Verb verb) {
+    const writes::Clause clause{.verb = verb, .key = words_.bytes(), .bytes = words_.bytes()};
+    add(clause);
+    rules_.check_raw_value(clause.key);
+  }
+
+  [[gnu::always_inline]] void take_lone_integer(Verb verb) {
+    const std::string_view key = words_.bytes();
+    const std::int64_t number = to_amount(words_.word());
+    add({.verb = verb, .key = key, .bytes = to_text(bytes_of(number))});
+    rules_.check_lone_integer(key);
+  }
+
+  [[gnu::always_inline]] void take_patch() {
+    const std::string_view key = words_.bytes();
+    const Word field = words_.word();
+    add_at({.verb = Verb::patch, .key = key, .bytes = words_.bytes()}, field, false);
+  }
+
+  [[gnu::always_inline]] void take_amount(Verb verb) {
+    writes::Clause clause{.verb = verb, .key = words_.bytes()};
+    const Word field = words_.word();
+    const std::int64_t number = to_amount(words_.word());
+    if (verb == Verb::patch) {
+      clause.bytes = to_text(bytes_of(number));
+    } else {
+      clause.number = number;
+    }
+    add_at(clause, field, true);
+  }
+
+  [[gnu::always_inline]] void take_bound(Verb verb) {
+    const std::string_view key = words_.bytes();
+    const Word field = words_.word();
+    const std::string_view bound_key = words_.bytes();
+    add_at({.verb = Verb::load, .key = bound_key}, words_.word(), true);
+    add_at({.verb = verb, .key = key}, field, true);
+  }
+
+  [[gnu::always_inline]] void take_equals() {
+    const std::string_view key = words_.bytes();
+    const Word field = words_.word(), value = words_.word();
+    if (is_name(field)) {
+      builder_.fields_[0] = {field.bytes(), value};
+      return add_typed(Verb::equals, key, 1);
+    }
+    Word::Digits digits;
+    const writes::Clause clause{Verb::equals, key, value.text(digits), to_offset(field)};
+    add(clause);
+    rules_.check_raw_comparison(key, clause.offset, clause.bytes.size());
   }
 
   // An earlier release took any int64, and may have applied this write.
-  [[gnu::always_inline]] std::int64_t to_amount(std::string_view word) {
+  [[gnu::always_inline]] std::int64_t to_amount(Word word) {
     const std::int64_t number = to_number(word, "an integer", Limits::min(), Limits::max());
     if (!is_integer(number)) rules_.refuse_amount(number);
     return number;
   }
 
   // For a clause on an integer, or on raw bytes, at a field's name or an offset.
-  [[gnu::always_inline]] void add_at(writes::Clause clause, std::string_view word, bool is_on_integer) {
-    if (is_name(word)) {
-      const layouts::FieldId id = layouts::id_of_name(word);
-      add(clause);
-      store_at(encoder_.last() + offsetof(writes::ClauseHead, hash), id);
-      *amendment_++ = {encoder_.last(), is_on_integer
-                                            ? rules_.integer(clause.key, word, id)
-                                            : rules_.raw_patch(clause.key, word, clause.bytes.size())};
-      return;
+  [[gnu::always_inline]] void add_at(writes::Clause clause, Word field, bool is_on_integer) {
+    if (is_name(field)) {
+      names_field_ = true;
+      admit(clause);
+      clause.offset = is_on_integer ? rules_.integer(clause.key, field, layouts::id_of_name(field.bytes()))
+                                    : rules_.raw_patch(clause.key, field.bytes(), clause.bytes.size());
+      return encoder_.add(clause);
     }
-    clause.offset = to_offset(word);
+    clause.offset = to_offset(field);
     add(clause);
     if (!is_on_integer) return rules_.check_raw_patch(clause.key, clause.offset, clause.bytes.size());
-    rules_.integer(clause.key, word, layouts::id_of_offset(clause.offset));
+    rules_.integer(clause.key, field, layouts::id_of_offset(clause.offset));
+  }
+
+  [[gnu::always_inline]] SequenceNumber take_sequence(std::string_view what) {
+    const std::uint64_t book = to_number(words_.word(), "a book", Limits::min(), Limits::max());
+    return {static_cast<std::uint64_t>(to_number(words_.word(), what, 0, kMaxSequence)), book};
   }
 
   // Another book's number fails its guard.
-  [[gnu::always_inline]] void add_unchanged(writes::Clause clause, SequenceNumber seen) {
+  [[gnu::always_inline]] void take_unchanged() {
+    const std::string_view key = words_.bytes();
+    const SequenceNumber seen = take_sequence("a sequence number");
     const bool is_foreign = !defers(seen) && !builder_.books_.is_own(seen);
-    clause.number = is_foreign ? std::min<std::uint64_t>(seen.value, kMaxSequence) : seen.value;
-    add(clause);
-    if (is_foreign) *amendment_++ = {encoder_.last()};
+    add({.verb = Verb::unchanged, .key = key, .number = static_cast<std::int64_t>(seen.value)});
+    if (is_foreign) builder_.foreign_.push_back(encoder_.last());
   }
 
-  [[gnu::always_inline]] void add_once(writes::Clause clause, std::int64_t request) {
-    clause.number = request;
+  [[gnu::always_inline]] void take_once() {
+    writes::Clause clause{.verb = Verb::once, .key = words_.bytes()};
+    clause.number = to_number(words_.word(), "a request number", 1, kMaxSequence);
     admit(clause);
     // Only a claim tells a name's users apart, and a late copy from the next user's request.
-    const SequenceNumber claim =
-        words_.size() >= 2 && is(words_[0], "CLAIM") ? to_claim(words_[1]) : SequenceNumber();
+    const SequenceNumber claim = take_sequence("a claim");
     clause.claim = defers(claim) ? claim.value : builder_.books_.own_claim(claim);
     if (clause.claim == 0)
       fail("ERR ONCE needs a claim: send CLAIM client once, and put its reply in ONCE client n CLAIM claim");
-    words_ = words_.subspan(2);
     encoder_.add(clause);
+    body_ = words_.rest();
   }
 
-  [[gnu::always_inline]] void take_fields(const Grammar& grammar) {
-    const std::size_t count = to_number(words_[2], "a count of fields", 1, layouts::Layout::kMostFields);
-    if (words_.size() < 3 + 2 * count) refuse_words(grammar);
-    add_typed(grammar.verb, 3, count);
+  [[gnu::always_inline]] void take_fields(Verb verb) {
+    const std::string_view key = words_.bytes();
+    const std::size_t count = to_number(words_.word(), "a count of fields", 1, builder_.fields_.size());
+    for (layouts::Given& given : std::span(builder_.fields_).first(count))
+      given = {words_.bytes(), words_.word()};
+    add_typed(verb, key, count);
   }
 
-  // For a key, and so many names and values from word `first` on.
-  [[gnu::always_inline]] void add_typed(Verb verb, std::size_t first, std::size_t fields) {
-    admit({.verb = verb, .key = words_[1]});
-    encoder_ = rules_.add(verb, words_[1], words_.subspan(first, 2 * fields), encoder_, tally_);
-    words_ = words_.subspan(first + 2 * fields);
+  // For the first so many of the builder's fields.
+  [[gnu::always_inline]] void add_typed(Verb verb, std::string_view key, std::size_t count) {
+    names_field_ = true;
+    admit({.verb = verb, .key = key});
+    encoder_ = rules_.add(verb, key, std::span(builder_.fields_).first(count), encoder_, tally_);
   }
 
   // A numbered write may be a copy of one that an earlier release applied, which only the sequencer can tell.
@@ -273,19 +277,19 @@ class WriteBuilder::Build {
   }
 
   WriteBuilder& builder_;
-  Words words_;
+  const std::string_view clauses_;
+  std::string_view body_;  // Those after ONCE.
+  ClauseReader words_;
   Tally& tally_;
   const Scope& scope_;
   FieldRules& rules_;
   writes::WriteEncoder encoder_;
-  Amendment* amendment_;  // The next.
+  bool names_field_ = false;
   bool lacks_book_ = false;
 };
 
 WriteBuilder::WriteBuilder(BookCheck books)
-    : books_(books),
-      amendments_(kMostEncoded),
-      room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
+    : books_(books), room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
 
 const layouts::Layouts& WriteBuilder::no_layouts() {
   static const layouts::Layouts none;
@@ -293,12 +297,29 @@ const layouts::Layouts& WriteBuilder::no_layouts() {
 }
 
 Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope, const layouts::Layouts& layouts) {
+  // A request's words, or a transaction's, have at most kMaxRequestBytes. Only what they reach is touched.
+  if (const std::size_t most = kMaxRequestBytes + binary::kMostFraming * (words.size() + 1);
+      most > binary_bytes_) {
+    binary_bytes_ = std::bit_ceil(most);
+    binary_ = std::make_unique_for_overwrite<char[]>(binary_bytes_);
+  }
+  return build({binary_.get(), binary::put_clauses(binary_.get(), words)}, nullptr, tally, scope, layouts);
+}
+
+Bytes WriteBuilder::encode(const BinaryRequest& request, Tally& tally, const Scope& scope,
+                           const layouts::Layouts& layouts) {
+  return build(request.clauses, &request.head, tally, scope, layouts);
+}
+
+Bytes WriteBuilder::build(std::string_view clauses, const binary::Head* head, Tally& tally,
+                          const Scope& scope, const layouts::Layouts& layouts) {
   rules_.begin_write(layouts);
-  return Build(*this, words, tally, scope).run();
+  foreign_.clear();
+  return Build(*this, clauses, tally, scope).run(head);
 }
 
 bool is_clause(std::string_view word) {
-  return std::ranges::any_of(kClauses, [&](const Grammar& each) { return is(word, each.name); });
+  return std::ranges::any_of(binary::kClauses, [&](const auto& each) { return is(word, each.name); });
 }
 
 }  // namespace tidecast::resp

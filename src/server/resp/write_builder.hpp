@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/binary_frames.hpp"
 #include "resp/field_rules.hpp"
 #include "resp/scope.hpp"
 #include "resp/sequence_word.hpp"
@@ -10,7 +11,16 @@
 
 namespace tidecast::resp {
 
-// Turns words into the clauses of one write, and holds them to every rule and limit.
+// Its head is sound, but its clauses have not been checked.
+struct BinaryRequest {
+  binary::Head head;
+  std::string_view clauses;
+};
+
+// They are not the clauses that the client summed. It is no Error, since no reply may answer the request.
+struct Damaged : std::exception {};
+
+// Turns a request of either kind into the clauses of one write, and holds them to every rule and limit.
 class WriteBuilder {
  public:
   using Tally = WriteTally;
@@ -25,21 +35,26 @@ class WriteBuilder {
 
   // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
   Bytes encode(Words words, Tally& tally, const Scope& scope, const layouts::Layouts& layouts = no_layouts());
+  // The same, but it may throw Damaged. The sum is checked last, so it covers the clauses as they were read.
+  // An Error comes earlier, and holds only if the head covers() them.
+  Bytes encode(const BinaryRequest& request, Tally& tally, const Scope& scope,
+               const layouts::Layouts& layouts = no_layouts());
   const BookCheck& books() const { return books_; }
 
  private:
   class Build;
-  // A clause is hashed as it was sent. Then it gets the offset of the field that it named, or for UNCHANGED a
-  // number that no write has.
-  struct Amendment {
-    std::byte* clause;
-    std::uint32_t offset;
-  };
 
   static const layouts::Layouts& no_layouts();
+  Bytes build(std::string_view clauses, const binary::Head* head, Tally& tally, const Scope& scope,
+              const layouts::Layouts& layouts);
 
   BookCheck books_;
-  std::vector<Amendment> amendments_;  // Room for one in each clause.
+  // Each UNCHANGED with another book's number. It is hashed as it was sent, and then gets one that no write
+  // has.
+  std::vector<std::byte*> foreign_;
+  std::array<layouts::Given, layouts::Layout::kMostFields> fields_;
+  std::size_t binary_bytes_ = 0;
+  std::unique_ptr<char[]> binary_;  // Room for RESP's words in binary.
   FieldRules rules_;
   std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
 };

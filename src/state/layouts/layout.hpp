@@ -50,7 +50,7 @@ struct Field {
   bool operator==(const Field&) const = default;
 };
 
-// A name or an offset, hashed. Receipts keep those of names, so that hash is fixed.
+// A name or an offset, hashed.
 enum class FieldId : std::uint64_t {};  // Zero is none.
 FieldId id_of_name(std::string_view name);
 constexpr FieldId id_of_offset(std::uint32_t offset) { return FieldId{(offset + 1ULL) * 0x9e3779b97f4a7c15}; }

@@ -25,7 +25,11 @@ std::vector<std::string_view> words_of(std::string_view line) {
 Layout declared(std::string_view line) { return Layout(words_of(line)); }
 
 std::string record_of(const Layout& layout, std::string_view line) {
-  return std::string(RecordMaker().make(layout, words_of(line)));
+  const auto words = words_of(line);
+  std::vector<Given> values;
+  for (std::size_t at = 0; at < words.size(); at += 2)
+    values.push_back({words[at], binary::Word(words[at + 1])});
+  return std::string(RecordMaker().make(layout, values));
 }
 
 constexpr std::string_view kAccount = "account:? limit INT state TEXT 4 tag BYTES 2";

@@ -36,7 +36,9 @@ const Field& field_of(const Layout& layout, std::string_view word) {
   return *field;
 }
 
-std::string_view RecordMaker::set_any(const Field& field, std::string_view word) {
+std::string_view RecordMaker::set_any(const Field& field, binary::Word value) {
+  binary::Word::Digits digits;
+  const std::string_view word = value.text(digits);
   char* const to = room_.get() + field.offset;
   if (field.type == Type::integer) {
     const std::optional<std::int64_t> number = parse_whole<std::int64_t>(word);
@@ -59,21 +61,20 @@ std::string_view RecordMaker::set_any(const Field& field, std::string_view word)
   return {to, size};
 }
 
-std::string_view RecordMaker::make(const Layout& layout, Words names_and_values) {
-  require(names_and_values.size() % 2 == 0, "each name has its value");
+std::string_view RecordMaker::make(const Layout& layout, std::span<const Given> values) {
   const std::span<const Field> fields = layout.fields();
   std::bitset<Layout::kMostFields> is_given;
   std::size_t count = layout.required;
   const char* end = room_.get();
-  for (std::size_t at = 0; at < names_and_values.size(); at += 2) {
-    const Field& field = field_of(layout, names_and_values[at]);
+  for (const auto& [name, value] : values) {
+    const Field& field = field_of(layout, name);
     const std::size_t index = &field - fields.data();
     if (is_given[index]) fail("the field {} is given twice", field.name);
     is_given[index] = true;
     count = std::max(count, index + 1);
-    end = std::max(end, set(field, names_and_values[at + 1]).end());
+    end = std::max(end, set(field, value).end());
   }
-  for (std::size_t index = 0; 2 * count != names_and_values.size(); ++index) {
+  for (std::size_t index = 0; count != values.size(); ++index) {
     if (!is_given[index])
       fail("a record of the layout {:?} needs its field {}", layout.pattern().text(), fields[index].name);
   }

@@ -4,9 +4,8 @@
 
 #include <memory>
 
+#include "base/binary_words.hpp"
 #include "base/integer.hpp"
-#include "base/short_bytes.hpp"
-#include "base/short_numbers.hpp"
 #include "base/types.hpp"
 #include "layouts/layout.hpp"
 
@@ -15,29 +14,34 @@ namespace tidecast::layouts {
 // The field that a name or an exact offset stands for.
 const Field& field_of(const Layout& layout, std::string_view word);
 
+struct Given {
+  std::string_view name;
+  binary::Word value;
+};
+
 // Room for one record. Each result is valid until a later call sets the same bytes.
 class RecordMaker {
  public:
   // Returns the field's stored bytes, which lie at its offset in the room.
-  [[gnu::always_inline]] std::string_view set(const Field& field, std::string_view word) {
+  [[gnu::always_inline]] std::string_view set(const Field& field, binary::Word word) {
     char* const to = room_.get() + field.offset;
-    if (std::int64_t number = 0;
-        field.type == Type::integer && parse_short(word, number) && is_integer(number)) {
+    if (const std::int64_t number = word.number();
+        word.is_number() && field.type == Type::integer && is_integer(number)) {
       std::memcpy(to, &number, sizeof number);
-    } else if (field.type == Type::bytes && word.size() == field.size) {
-      copy_short(to_bytes(word), reinterpret_cast<std::byte*>(to));
+    } else if (!word.is_number() && field.type == Type::bytes && word.bytes().size() == field.size) {
+      copy_short(to_bytes(word.bytes()), reinterpret_cast<std::byte*>(to));
     } else {
       return set_any(field, word);
     }
     return {to, field.size};
   }
 
-  // The record that has these names and values, which come in turns and in any order. They must give every
-  // required field, and every field before the last that they give.
-  std::string_view make(const Layout& layout, Words names_and_values);
+  // The record that has these values, which come in any order. They must give every required field, and every
+  // field before the last that they give.
+  std::string_view make(const Layout& layout, std::span<const Given> values);
 
  private:
-  std::string_view set_any(const Field& field, std::string_view word);
+  std::string_view set_any(const Field& field, binary::Word value);
 
   std::unique_ptr<char[]> room_ = std::make_unique_for_overwrite<char[]>(kMaxValueBytes);
 };

@@ -32,36 +32,16 @@ class WriteEncoder {
   // The clause that was added last.
   std::byte* last() const { return last_; }
 
-  // The write's hash will cover these in place of the clauses that are added until resume_hash().
-  void hash_instead(Verb verb, std::string_view key, std::span<const std::string_view> words) {
-    if (end_ == start_ || EncodedClause(start_).verb() != Verb::once) return;
-    if (const Bytes before = unhashed(); !before.empty()) seed_ = hash_with(before, seed_);
-    seed_ = hash_with(to_bytes(key), hash_word(bytes_of(verb), seed_));
-    for (const std::string_view word : words) seed_ = hash_word(to_bytes(word), seed_);
-  }
-  void resume_hash() { hashed_ = end_; }
-
-  [[gnu::always_inline]] Bytes finish() {
+  // A ONCE write gets that hash, or else the hash of its other clauses as they lie here.
+  [[gnu::always_inline]] Bytes finish(std::optional<std::uint64_t> hash = {}) {
     if (end_ == start_) add({.verb = kNoClauses});
     store_at<std::uint8_t>(last_ + offsetof(ClauseHead, ends_request), 1);
-    if (EncodedClause(start_).verb() == Verb::once)
-      store_at(start_, hashed_ ? hash_with(unhashed(), seed_) : BodyHash::of(unhashed()).bits);
+    if (const EncodedClause first(start_); first.verb() == Verb::once)
+      store_at(start_, hash ? *hash : BodyHash::of({first.end(), end_}).bits);
     return {start_, end_};
   }
 
  private:
-  [[gnu::always_inline]] Bytes unhashed() const {
-    return {hashed_ ? hashed_ : EncodedClause(start_).end(), end_};
-  }
-  // Most names and numbers are short, and their part of XXH3 needs no call.
-  [[gnu::always_inline, gnu::flatten]] static std::uint64_t hash_word(Bytes bytes, std::uint64_t seed) {
-    return bytes.size() <= 16 ? XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed)
-                              : hash_with(bytes, seed);
-  }
-  [[gnu::noinline, gnu::flatten]] static std::uint64_t hash_with(Bytes bytes, std::uint64_t seed) {
-    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-  }
-
   [[gnu::always_inline]] static std::byte* put_bytes(const Clause& clause, std::byte* at) {
     if (!names_client(clause.verb)) return copy_short(to_bytes(clause.bytes), at);
     if (clause.verb == Verb::forget) return copy_short(bytes_of(client_id(clause.key)), at);
@@ -70,8 +50,6 @@ class WriteEncoder {
   }
 
   std::byte *start_, *last_, *end_;
-  const std::byte* hashed_ = nullptr;  // If not null, `seed_` stands for all before it.
-  std::uint64_t seed_ = 0;
 };
 
 }  // namespace tidecast::writes

@@ -1,7 +1,8 @@
 // Takes writes along their whole path on one thread, and times each stage: a connection parses and drafts
 // them, the sequencer decides, the connection replies, a replica applies, and a local reader checks.
 // Every run does exactly the same work, so benchmarks/instructions.py can count it.
-// usage: path_benchmark [MIX [BATCH [KEYS [WRITES]]]]
+// usage: path_benchmark [MIX [BATCH [KEYS [WRITES [resp]]]]]
+// The writes are binary, as the libraries send them, unless the last word asks for plain RESP.
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <valgrind/valgrind.h>
@@ -19,7 +20,9 @@ namespace {
 // Both ends of a lane's connection.
 class Client {
  public:
-  Client(const Plan& plan, std::size_t lane, resp::Context& context) : encoder_(encoder_for(plan, lane)) {
+  Client(const Plan& plan, std::size_t lane, resp::Context& context, bool is_plain)
+      : encoder_(encoder_for(plan, lane)) {
+    if (!is_plain) commands_.act_as_library();
     std::array<int, 2> ends{};
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) != 0) fail_errno("cannot connect");
     socket_ = Fd(ends[0]);
@@ -40,8 +43,17 @@ class Client {
   void take_replies(std::size_t count) {
     std::array<char, 64 * 1024> replies;
     const ssize_t size = std::max<ssize_t>(0, recv(socket_.get(), replies.data(), replies.size(), 0));
-    require(std::cmp_equal(std::count(replies.data(), replies.data() + size, '\n'), count),
-            "each write is answered");
+    client::Reply reply;
+    for (std::string_view rest(replies.data(), size); !rest.empty();) {
+      if (rest.starts_with(binary::kMarker)) {
+        count -= tidecast::load<binary::Run>(to_bytes(rest).data()).count;
+        rest.remove_prefix(sizeof(binary::Run));
+      } else {
+        rest.remove_prefix(client::parse_reply(rest, reply));
+        count -= reply.type != client::Reply::Type::bulk;  // That is a sum.
+      }
+    }
+    require(count == 0, "each write is answered");
   }
 
   std::optional<resp::Connection> connection;
@@ -56,11 +68,12 @@ class Client {
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its tables are aligned.
 class Path {
  public:
-  Path(const Plan& plan, std::size_t batch) : plan_(plan), batch_(batch) {
+  Path(const Plan& plan, std::size_t batch, bool is_plain) : plan_(plan), batch_(batch) {
     load(plan, replica_);
     replica_.serve_until(Clock::now() + 24h, Clock::now());
     reader_ = Reader::open(replica_file_);
-    for (std::size_t lane = 0; lane < plan.shape().lanes; ++lane) clients_.emplace_back(plan, lane, context_);
+    for (std::size_t lane = 0; lane < plan.shape().lanes; ++lane)
+      clients_.emplace_back(plan, lane, context_, is_plain);
   }
 
   void time(std::size_t writes) {
@@ -181,14 +194,16 @@ int main(int argc, char** argv) {
   };
   const auto* mix = std::ranges::find(bench::kCases, argc > 1 ? argv[1] : "trading", &bench::Case::name);
   const std::uint32_t batch = number(2, 24), keys = number(3, 1'000'000), writes = number(4, 1'200'000);
-  if (mix == bench::kCases.end() || batch == 0 || batch > 256 || keys < 10'000) {
-    fmt::print(stderr,
-               "usage: path_benchmark [MIX [BATCH [KEYS [WRITES]]]], with a batch of 1 to 256 and at least "
-               "10000 keys\n");
+  if (mix == bench::kCases.end() || batch == 0 || batch > 256 || keys < 10'000 ||
+      (argc > 5 && std::string_view(argv[5]) != "resp")) {
+    fmt::print(
+        stderr,
+        "usage: path_benchmark [MIX [BATCH [KEYS [WRITES [resp]]]]], with a batch of 1 to 256 and at least "
+        "10000 keys\n");
     return 2;
   }
   bench::Shape shape = mix->shape;
   shape.keys = keys;
   const bench::Plan plan(shape);
-  bench::Path(plan, batch).time(writes);
+  bench::Path(plan, batch, argc > 5).time(writes);
 }

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "resp/window.hpp"
 #include "resp/write_builder.hpp"
 #include "rig.hpp"
 
@@ -15,6 +14,7 @@ class Source {
       : writes_(batch_writes), layouts_(declared(plan.shape().workload)) {
     for (std::size_t lane = 0; lane < plan.shape().lanes; ++lane)
       encoders_.push_back(encoder_for(plan, lane));
+    commands_.act_as_library();
   }
 
   void generate(std::size_t batch) {
@@ -27,14 +27,10 @@ class Source {
     batch.basis = writes::Basis(layouts_);
     Buffer& requests = batch.requests;
     requests.clear();
-    for (std::string_view input = commands_.queued(); !input.empty();) {
-      window_.fill(input);
-      for (std::size_t index = 0; index < window_.requests(); ++index) {
-        const resp::Words words = window_.words(index);
-        resp::WriteBuilder::Tally tally;
-        append(requests, builder_.encode(words.subspan(1), tally, {}, layouts_));
-        input.remove_prefix(window_.bytes(index));
-      }
+    for (Bytes input = to_bytes(commands_.queued()); const auto head = take<binary::Head>(input);) {
+      resp::WriteBuilder::Tally tally;
+      append(requests, builder_.encode({*head, to_text(input.first(head->size))}, tally, {}, layouts_));
+      input = input.subspan(head->size);
     }
   }
 
@@ -43,7 +39,6 @@ class Source {
   const layouts::Layouts layouts_;
   std::deque<PlanEncoder> encoders_;
   Commands commands_;
-  resp::Window window_;
   resp::WriteBuilder builder_;
 };
 
