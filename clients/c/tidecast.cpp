@@ -2,6 +2,7 @@
 #include <sstream>
 #include <utility>
 
+#include "batches.hpp"
 #include "translation.hpp"
 
 namespace {
@@ -10,6 +11,7 @@ using namespace tidecast;
 using namespace translation;
 
 static_assert(TIDECAST_NO_INDEX == static_cast<int>(Refusal::no_index));
+static_assert(TIDECAST_MOST_QUERIES == kMostBatchQueries);
 static_assert(TIDECAST_FENCED == static_cast<int>(Outcome::Status::fenced));
 
 std::uint32_t to_offset(std::int64_t number) {
@@ -114,6 +116,20 @@ const tidecast_reading* tidecast_reader_read_records(tidecast_reader* reader, co
   return or_null([&] {
     return given(reader).results.keep(
         given(reader).source.read_records_after(from_c(after), texts_of(keys, count)));
+  });
+}
+
+int64_t tidecast_reader_read_batch(tidecast_reader* reader, const tidecast_query* queries, size_t count,
+                                   tidecast_answer* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    return read_batch(given(reader).source, given(reader).results, given(queries, count), to, room);
+  });
+}
+
+int64_t tidecast_reader_read_fields_batch(tidecast_reader* reader, const tidecast_field_query* queries,
+                                          size_t count, tidecast_answer* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    return read_batch(given(reader).source, given(reader).results, given(queries, count), to, room);
   });
 }
 
@@ -302,6 +318,20 @@ const tidecast_reading* tidecast_client_read_records(tidecast_client* client, co
   return or_null([&] {
     return given(client).results.mine().keep(
         given(client).source.read_records_after(from_c(after), texts_of(keys, count)));
+  });
+}
+
+int64_t tidecast_client_read_batch(tidecast_client* client, const tidecast_query* queries, size_t count,
+                                   tidecast_answer* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    return read_batch(given(client).source, given(client).results.mine(), given(queries, count), to, room);
+  });
+}
+
+int64_t tidecast_client_read_fields_batch(tidecast_client* client, const tidecast_field_query* queries,
+                                          size_t count, tidecast_answer* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    return read_batch(given(client).source, given(client).results.mine(), given(queries, count), to, room);
   });
 }
 

@@ -166,6 +166,8 @@ struct Results {
 
   std::vector<Range> ranges{};
   std::vector<Field> fields{};
+  std::vector<Query> queries{};
+  std::vector<FieldQuery> field_queries{};
   Records records{};
   client::ResultBlock reading{}, outcome{};
 };

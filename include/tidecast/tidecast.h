@@ -107,6 +107,36 @@ typedef struct {
  * Numbers are unaligned int64_t. Bytes and names are a size (-1 for none), and then so many bytes. */
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room);
 
+/* One read of a batch. `after` is the least number that it must reflect, or zeros. */
+typedef struct {
+  const tidecast_range* ranges;
+  size_t count;
+  tidecast_number after;
+} tidecast_query;
+
+typedef struct {
+  const tidecast_field* fields;
+  size_t count;
+  tidecast_number after;
+} tidecast_field_query;
+
+/* What a query got. A value has no `name`, and that of a range is TIDECAST_BYTES or TIDECAST_MISSING. */
+typedef struct {
+  uint64_t refusal;
+  tidecast_number sequence;
+  uint64_t age_us;
+  const char* reason;
+  const tidecast_value* values;
+  size_t count;
+} tidecast_answer;
+
+/* A call for a batch fills the buffer `to` with one answer for each query, and behind those all that they
+ * point to. The buffer must not hold the queries or their keys. It needs TIDECAST_LEAST_ROOM for each query,
+ * and for each value a tidecast_value and its bytes. A query whose values do not fit is refused as invalid,
+ * for the reason "buffer_full". The call returns how much room they all needed. */
+#define TIDECAST_MOST_QUERIES 16384
+#define TIDECAST_LEAST_ROOM (sizeof(tidecast_answer) + 32)
+
 typedef struct tidecast_reader tidecast_reader;
 
 tidecast_reader* tidecast_reader_open(const char* table);
@@ -119,6 +149,10 @@ const tidecast_reading* tidecast_reader_read_fields(tidecast_reader* reader, con
                                                     const tidecast_field* fields, size_t count);
 const tidecast_reading* tidecast_reader_read_records(tidecast_reader* reader, const tidecast_number* after,
                                                      const tidecast_bytes* keys, size_t count);
+int64_t tidecast_reader_read_batch(tidecast_reader* reader, const tidecast_query* queries, size_t count,
+                                   tidecast_answer* to, size_t room);
+int64_t tidecast_reader_read_fields_batch(tidecast_reader* reader, const tidecast_field_query* queries,
+                                          size_t count, tidecast_answer* to, size_t room);
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor);
 /* The reading's values are a key, its value, the next key, and so on. For the first page, `from` is empty. */
@@ -229,6 +263,10 @@ const tidecast_reading* tidecast_client_read_fields(tidecast_client* client, con
                                                     const tidecast_field* fields, size_t count);
 const tidecast_reading* tidecast_client_read_records(tidecast_client* client, const tidecast_number* after,
                                                      const tidecast_bytes* keys, size_t count);
+int64_t tidecast_client_read_batch(tidecast_client* client, const tidecast_query* queries, size_t count,
+                                   tidecast_answer* to, size_t room);
+int64_t tidecast_client_read_fields_batch(tidecast_client* client, const tidecast_field_query* queries,
+                                          size_t count, tidecast_answer* to, size_t room);
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor);
 const tidecast_reading* tidecast_client_find(tidecast_client* client, const tidecast_number* after,

@@ -133,6 +133,11 @@ public final class Client extends Session {
   }
 
   @Override
+  public void readBatch(Batch batch) {
+    session().readBatch(batch);
+  }
+
+  @Override
   GroupPage page(String pattern, List<byte[]> parts, byte[] cursor, SequenceNumber after, boolean withRecords) {
     return session().page(pattern, parts, cursor, after, withRecords);
   }

@@ -27,6 +27,8 @@ final class Library {
   static native long tidecast_reader_read(long reader, long after, long ranges, long count);
   static native long tidecast_reader_read_fields(long reader, long after, long fields, long count);
   static native long tidecast_reader_read_records(long reader, long after, long keys, long count);
+  static native long tidecast_reader_read_batch(long reader, long queries, long count, long to, long room);
+  static native long tidecast_reader_read_fields_batch(long reader, long queries, long count, long to, long room);
   static native long tidecast_reader_find(
       long reader, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
   static native long tidecast_reader_find_records(
@@ -60,6 +62,8 @@ final class Library {
   static native long tidecast_client_read(long client, long after, long ranges, long count);
   static native long tidecast_client_read_fields(long client, long after, long fields, long count);
   static native long tidecast_client_read_records(long client, long after, long keys, long count);
+  static native long tidecast_client_read_batch(long client, long queries, long count, long to, long room);
+  static native long tidecast_client_read_fields_batch(long client, long queries, long count, long to, long room);
   static native long tidecast_client_find(
       long client, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
   static native long tidecast_client_find_records(

@@ -68,6 +68,13 @@ public final class Reader extends NodeSource {
   }
 
   @Override
+  long readBatch(boolean hasFields, long queries, int count, long to, int room) {
+    return hasFields
+        ? Library.tidecast_reader_read_fields_batch(address(), queries, count, to, room)
+        : Library.tidecast_reader_read_batch(address(), queries, count, to, room);
+  }
+
+  @Override
   long list(byte[] prefix, int size, long[] cursor) {
     return Library.tidecast_reader_list(address(), prefix, size, cursor);
   }

@@ -16,7 +16,11 @@ record Room(ByteBuffer buffer, long address) {
     if (buffer.capacity() >= size) {
       return this;
     }
-    ByteBuffer larger = ByteBuffer.allocateDirect((int) (size + size / 2)).order(ByteOrder.nativeOrder());
+    if (size > Integer.MAX_VALUE) {
+      throw new TidecastException("a call may have 2 GiB of arguments or results at most", false);
+    }
+    ByteBuffer larger = ByteBuffer.allocateDirect((int) Math.min(size + size / 2, Integer.MAX_VALUE))
+        .order(ByteOrder.nativeOrder());
     return new Room(larger, Pointer.nativeValue(Native.getDirectBufferPointer(larger)));
   }
 

@@ -22,6 +22,13 @@ class Session extends NodeSource {
   }
 
   @Override
+  long readBatch(boolean hasFields, long queries, int count, long to, int room) {
+    return hasFields
+        ? Library.tidecast_client_read_fields_batch(address(), queries, count, to, room)
+        : Library.tidecast_client_read_batch(address(), queries, count, to, room);
+  }
+
+  @Override
   long list(byte[] prefix, int size, long[] cursor) {
     return Library.tidecast_client_list(address(), prefix, size, cursor);
   }

@@ -22,6 +22,11 @@ final class Structs {
     return room.address();
   }
 
+  /** At the first struct, after begin(). */
+  ByteBuffer buffer() {
+    return buffer;
+  }
+
   Structs put(long number) {
     buffer.putLong(number);
     return this;

@@ -14,6 +14,7 @@ void raise(PyObject* type, std::string_view text) {
 
 void translate(const std::exception& error) try {
   if (dynamic_cast<const std::bad_alloc*>(&error)) raise(PyExc_MemoryError, "");
+  if (dynamic_cast<const std::length_error*>(&error)) raise(PyExc_ValueError, error.what());
   if (dynamic_cast<const Unavailable*>(&error)) raise(classes.unavailable, error.what());
   if (dynamic_cast<const Discarded*>(&error)) raise(classes.discarded, error.what());
   if (dynamic_cast<const client::Fenced*>(&error))

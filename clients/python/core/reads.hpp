@@ -1,6 +1,7 @@
 // The reads that a Reader, a Client and a Mirror have in common.
 #pragma once
 
+#include "batch.hpp"
 #include "classes.hpp"
 
 namespace tidecast::python {
@@ -25,7 +26,9 @@ class Reads {
         .template def<&Reads::read_records>("read_records(keys, after)")
         .template def<&Reads::list>("list(prefix, place, seal)");
     if constexpr (!std::is_same_v<Source, Mirror>) {
-      defined.template def<&Reads::find>("find(pattern, parts, cursor, after)")
+      defined.template def<&Reads::read_batch>("read_batch(queries, after)")
+          .template def<&Reads::read_fields_batch>("read_fields_batch(queries, after)")
+          .template def<&Reads::find>("find(pattern, parts, cursor, after)")
           .template def<&Reads::find_records>("find_records(pattern, parts, cursor, after)");
     }
     return defined;
@@ -45,6 +48,16 @@ class Reads {
 
   Ref read_records(const Keys& keys, SequenceNumber after) {
     return serve([&](Source& source) { return source.read_records_after(after, keys); });
+  }
+
+  Ref read_batch(PyObject* queries, PyObject* after) {
+    const Batch<Query, Range> batch(queries, after);
+    return serve_batch([&](Source& source) { return source.read_batch(batch.queries()); });
+  }
+
+  Ref read_fields_batch(PyObject* queries, PyObject* after) {
+    const Batch<FieldQuery, Field> batch(queries, after);
+    return serve_batch([&](Source& source) { return source.read_fields_batch(batch.queries()); });
   }
 
   Ref list(std::string_view prefix, std::uint64_t place, std::uint64_t seal) {
@@ -108,6 +121,14 @@ class Reads {
   Ref serve(auto read) {
     const Loan loan(*this);
     return to_python(served(wait_for([&] { return read(*loan.source); })));
+  }
+
+  Ref serve_batch(auto read) {
+    const Loan loan(*this);
+    const auto readings = wait_for([&] { return read(*loan.source); });
+    return list_of(readings.size(), [&](std::size_t at) {
+      return readings[at] ? to_python(readings[at]) : to_refusal(readings[at]);
+    });
   }
 
   const char* noun_;

@@ -35,6 +35,15 @@ Ref named_tuple(PyObject* type, Items&&... items) {
   return make(PyTuple_Type, type, tuple_of(std::forward<Items>(items)...));
 }
 
+// Faster, but only for one that cannot be hashed, since this leaves a tuple's own record of its hash unset.
+Ref reading_of(PyObject* type, SequenceNumber sequence, Ref list) {
+  Ref number = to_python(sequence);
+  Ref reading(PyType_GenericAlloc(reinterpret_cast<PyTypeObject*>(type), 2));
+  PyTuple_SetItem(reading.get(), 0, number.release());
+  PyTuple_SetItem(reading.get(), 1, list.release());
+  return reading;
+}
+
 Ref member(PyObject* members, auto value) {
   return Ref::to(PyTuple_GetItem(members, static_cast<Py_ssize_t>(value)));
 }
@@ -97,6 +106,7 @@ void Classes::adopt(PyObject* names) {
              .field_reading = named("FieldReading"),
              .record_reading = named("RecordReading"),
              .record_page = named("RecordPage"),
+             .refusal = named("Refusal"),
              .statuses = members("Status"),
              .kinds = members("Kind")};
 }
@@ -173,7 +183,13 @@ Ref to_text(std::string_view text) { return Ref(PyUnicode_DecodeUTF8(text.data()
 Ref to_reason(std::string_view text) { return to_text(text.substr(text.starts_with("ERR ") ? 4 : 0)); }
 
 Ref to_python(SequenceNumber number) {
-  return make(PyLong_Type, class_of(number.book).get(), to_python(number.value));
+  // Most readings of a batch have one number, and so have lone ones between writes.
+  static auto& last = *new std::optional<std::pair<SequenceNumber, Ref>>;  // It outlasts the interpreter.
+  if (last && last->first.value == number.value && last->first.book == number.book)
+    return Ref::to(last->second.get());
+  Ref made = make(PyLong_Type, class_of(number.book).get(), to_python(number.value));
+  last.emplace(number, Ref::to(made.get()));
+  return made;
 }
 
 Ref to_python(const Outcome& outcome) {
@@ -183,7 +199,12 @@ Ref to_python(const Outcome& outcome) {
 }
 
 Ref to_python(const Reading& reading) {
-  return named_tuple(classes.reading, reading.sequence, reading.values);
+  return reading_of(classes.reading, reading.sequence, to_python(reading.values));
+}
+
+Ref to_refusal(const Reading& refused) {
+  return Ref(
+      PyObject_Call(classes.refusal, tuple_of(to_reason(refused.reason), refused.age_us).get(), nullptr));
 }
 
 Ref to_python(const GroupPage& page) { return to_page(classes.group_page, page, {}); }
@@ -202,7 +223,7 @@ Ref to_python(const FieldValue& field) {
 }
 
 Ref to_python(const FieldReading& reading) {
-  return named_tuple(classes.field_reading, reading.sequence, reading.fields);
+  return reading_of(classes.field_reading, reading.sequence, to_python(reading.fields));
 }
 
 Ref to_python(const Record& record, std::optional<std::string_view> value) {
@@ -211,7 +232,7 @@ Ref to_python(const Record& record, std::optional<std::string_view> value) {
 
 Ref to_python(const RecordReading& reading) {
   const auto record = [&](std::size_t at) { return to_python(reading.records[at], reading.values[at]); };
-  return named_tuple(classes.record_reading, reading.sequence, list_of(reading.records.size(), record));
+  return reading_of(classes.record_reading, reading.sequence, list_of(reading.records.size(), record));
 }
 
 Ref to_python(const Event<Change>& event, std::span<const Record> records) {

@@ -18,7 +18,7 @@ struct Classes {
 
   PyObject *error, *unavailable, *discarded, *not_applied, *fenced, *in_doubt, *refused, *feed_broken;
   PyObject *sequence_number, *reading, *group_page, *outcome, *change, *update, *change_event, *update_event;
-  PyObject *field_reading, *record_reading, *record_page;
+  PyObject *field_reading, *record_reading, *record_page, *refusal;
   PyObject *statuses, *kinds;  // Tuples, in the order of C++'s values.
 };
 inline Classes classes;
@@ -61,9 +61,9 @@ class Arguments {
     read(from, value);
     return value;
   }
+  PyObject* as_tuple(PyObject* items);
 
  private:
-  PyObject* as_tuple(PyObject* items);
   void unpack(PyObject* from, auto&... to);
 
   std::vector<Ref> copies_;
@@ -88,6 +88,8 @@ Ref to_python(const FieldValue& field);
 Ref to_python(const FieldReading& reading);
 Ref to_python(const RecordReading& reading);
 Ref to_python(const RecordPage& page);
+// What a batch has in place of that reading.
+Ref to_refusal(const Reading& refused);
 // A dictionary of its fields. The value itself if that is missing or has no layout.
 Ref to_python(const Record& record, std::optional<std::string_view> value);
 // `records` has one for each change, two for each update, or none.

@@ -5,7 +5,7 @@ Its writes are never applied twice, and its reads never go back in time without 
 from . import _core
 from ._core import Write
 from .client import Client
-from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, Refused, Unavailable
+from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, Refusal, Refused, Unavailable
 from .feed import ChangeFeed, ValueFeed
 from .results import (Change, ChangeEvent, FieldReading, GroupPage, Kind, Outcome, Reading, Record,
                       RecordPage, RecordReading, SequenceNumber, Status, Update, UpdateEvent)
@@ -13,7 +13,7 @@ from .sources import Mirror, Reader
 
 __all__ = ["Change", "ChangeEvent", "ChangeFeed", "Client", "Discarded", "Error", "FeedBroken", "Fenced",
            "FieldReading", "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome", "Reader",
-           "Reading", "Record", "RecordPage", "RecordReading", "Refused", "SequenceNumber", "Status",
-           "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write"]
+           "Reading", "Record", "RecordPage", "RecordReading", "Refusal", "Refused", "SequenceNumber",
+           "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write"]
 
 _core.adopt(globals())

@@ -3,6 +3,7 @@ import builtins
 from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
+from .errors import Refusal
 from .results import (ChangeEvent, Data, FieldReading, GroupPage, Outcome, Reading, RecordPage, RecordReading,
                       SequenceNumber, UpdateEvent)
 
@@ -45,6 +46,10 @@ class Source:
     def close(self) -> None: ...
 
 class NodeSource(Source):
+    def read_batch(self, queries: Iterable[Iterable[tuple[Data, int, int] | Data]],
+                   after: int | Iterable[int]) -> builtins.list[Reading | Refusal]: ...
+    def read_fields_batch(self, queries: Iterable[Iterable[tuple[Data, str] | Data]],
+                          after: int | Iterable[int]) -> builtins.list[FieldReading | Refusal]: ...
     def find(self, pattern: Data, parts: Iterable[Data], cursor: Data, after: int) -> GroupPage: ...
     def find_records(self, pattern: Data, parts: Iterable[Data], cursor: Data, after: int) -> RecordPage: ...
 

@@ -1,3 +1,5 @@
+from typing import Literal, NoReturn
+
 from .results import Outcome
 
 
@@ -49,6 +51,28 @@ class Refused(Error):
     def __init__(self, reason: str) -> None:
         super().__init__(reason)
         self.reason = reason
+
+
+class Refusal:
+    """What a batch has for a query that was refused. It is false, and to use it as a reading raises Refused."""
+
+    __slots__ = ("reason", "age")
+
+    def __init__(self, reason: str, age_us: int) -> None:
+        self.reason = reason
+        self.age = age_us / 1e6
+
+    def __bool__(self) -> Literal[False]:
+        return False
+
+    def __repr__(self) -> str:
+        return f"Refusal({self.reason!r})"
+
+    def _refuse(self) -> NoReturn:
+        raise Refused(self.reason)
+
+    __iter__ = _refuse
+    sequence = values = fields = property(_refuse)
 
 
 class FeedBroken(Error):
