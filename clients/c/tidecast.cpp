@@ -1,8 +1,10 @@
 // Only translates: arguments in, results out, and exceptions into errors.
 #include <sstream>
 #include <utility>
+#include <variant>
 
 #include "batches.hpp"
+#include "tidecast/fallback_reader.hpp"
 #include "translation.hpp"
 
 namespace {
@@ -51,6 +53,23 @@ int change_layout(tidecast_number* at, auto change) {
   });
 }
 
+ClientOptions to_options(const tidecast_client_options& options) {
+  const tidecast_client_options from = whole(options);
+  ClientOptions to;
+  std::istringstream list(from.servers ? from.servers : "");
+  for (std::string server; std::getline(list >> std::ws, server, ',');) to.servers.push_back(server);
+  if (from.name) to.name = from.name;
+  if (from.user) to.user = from.user;
+  if (from.password) to.password = from.password;
+  if (from.tls_ca) to.tls_ca = from.tls_ca;
+  if (from.timeout_ms > 0) to.timeout = std::chrono::milliseconds(from.timeout_ms);
+  if (from.silence_ms > 0) to.silence = std::chrono::milliseconds(from.silence_ms);
+  if (from.read_timeout_ms > 0) to.read_timeout = std::chrono::milliseconds(from.read_timeout_ms);
+  if (from.fallback_timeout_ms != 0)
+    to.fallback_timeout = std::chrono::milliseconds(from.fallback_timeout_ms);
+  return to;
+}
+
 auto keep(tidecast_client* client, auto call) {
   return or_null([&] { return given(client).results.mine().keep(call()); });
 }
@@ -59,12 +78,25 @@ auto keep(tidecast_client* client, auto call) {
 
 // NOLINTBEGIN(readability-identifier-naming): these are C's names.
 struct tidecast_reader {
-  Reader source;
+  std::variant<Reader, FallbackReader> source;
   Results results{};
 };
 
 struct tidecast_write : Write {};
 // NOLINTEND(readability-identifier-naming)
+
+namespace {
+
+// `call` takes its source and its results.
+template <class Result>
+Result on_reader(tidecast_reader* reader, Result failure, auto call) {
+  return or_else(failure, [&] {
+    return std::visit([&](auto& source) -> Result { return call(source, reader->results); },
+                      given(reader).source);
+  });
+}
+
+}  // namespace
 
 const char* tidecast_error() { return last_error.data(); }
 
@@ -92,75 +124,89 @@ tidecast_reader* tidecast_reader_open(const char* table) {
   return or_null([&] { return new tidecast_reader{Reader::open(&given(table))}; });
 }
 
+tidecast_reader* tidecast_reader_open_with(const char* table, const tidecast_client_options* options) {
+  return or_null(
+      [&] { return new tidecast_reader{FallbackReader::open(&given(table), to_options(given(options)))}; });
+}
+
+const char* tidecast_reader_trouble(tidecast_reader* reader) {
+  return or_null([&] {
+    const auto* const source = std::get_if<FallbackReader>(&given(reader).source);
+    return reader->results.keep_text(source ? source->trouble() : "it was given no servers");
+  });
+}
+
 void tidecast_reader_close(tidecast_reader* reader) { delete reader; }
 
 void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds) {
-  or_minus_one([&] { given(reader).source.set_patience(std::chrono::microseconds(microseconds)); });
+  on_reader(reader, -1, [&](auto& source, Results&) {
+    return source.set_patience(std::chrono::microseconds(microseconds)), 0;
+  });
 }
 
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null(
-      [&] { return given(reader).results.read(given(reader).source, from_c(after), given(ranges, count)); });
+  return on_reader<const tidecast_reading*>(reader, nullptr, [&](auto& source, Results& results) {
+    return results.read(source, from_c(after), given(ranges, count));
+  });
 }
 
 const tidecast_reading* tidecast_reader_read_fields(tidecast_reader* reader, const tidecast_number* after,
                                                     const tidecast_field* fields, size_t count) {
-  return or_null([&] {
-    return given(reader).results.read_fields(given(reader).source, from_c(after), given(fields, count));
+  return on_reader<const tidecast_reading*>(reader, nullptr, [&](auto& source, Results& results) {
+    return results.read_fields(source, from_c(after), given(fields, count));
   });
 }
 
 const tidecast_reading* tidecast_reader_read_records(tidecast_reader* reader, const tidecast_number* after,
                                                      const tidecast_bytes* keys, size_t count) {
-  return or_null([&] {
-    return given(reader).results.keep(
-        given(reader).source.read_records_after(from_c(after), texts_of(keys, count)));
+  return on_reader<const tidecast_reading*>(reader, nullptr, [&](auto& source, Results& results) {
+    return results.keep(source.read_records_after(from_c(after), texts_of(keys, count)));
   });
 }
 
 int64_t tidecast_reader_read_batch(tidecast_reader* reader, const tidecast_query* queries, size_t count,
                                    tidecast_answer* to, size_t room) {
-  return or_else<int64_t>(-1, [&] {
-    return read_batch(given(reader).source, given(reader).results, given(queries, count), to, room);
+  return on_reader<int64_t>(reader, -1, [&](auto& source, Results& results) {
+    return read_batch(source, results, given(queries, count), to, room);
   });
 }
 
 int64_t tidecast_reader_read_fields_batch(tidecast_reader* reader, const tidecast_field_query* queries,
                                           size_t count, tidecast_answer* to, size_t room) {
-  return or_else<int64_t>(-1, [&] {
-    return read_batch(given(reader).source, given(reader).results, given(queries, count), to, room);
+  return on_reader<int64_t>(reader, -1, [&](auto& source, Results& results) {
+    return read_batch(source, results, given(queries, count), to, room);
   });
 }
 
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor) {
-  return or_null([&] {
-    return given(reader).results.keep(given(reader).source.list(text_of(prefix, size), from_c(cursor)));
+  return on_reader<const tidecast_reading*>(reader, nullptr, [&](auto& source, Results& results) {
+    return results.keep(source.list(text_of(prefix, size), from_c(cursor)));
   });
 }
 
 const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, const tidecast_number* after,
                                              const char* pattern, const tidecast_bytes* parts, size_t count,
                                              const char* from, size_t from_size) {
-  return or_null([&] {
-    return given(reader).results.keep(given(reader).source.find(
-        pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
+  return on_reader<const tidecast_reading*>(reader, nullptr, [&](auto& source, Results& results) {
+    return results.keep(
+        source.find(pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
   });
 }
 
 const tidecast_reading* tidecast_reader_find_records(tidecast_reader* reader, const tidecast_number* after,
                                                      const char* pattern, const tidecast_bytes* parts,
                                                      size_t count, const char* from, size_t from_size) {
-  return or_null([&] {
-    return given(reader).results.keep(given(reader).source.find_records(
-        pattern ? pattern : "", texts_of(parts, count), text_of(from, from_size), from_c(after)));
+  return on_reader<const tidecast_reading*>(reader, nullptr, [&](auto& source, Results& results) {
+    return results.keep(source.find_records(pattern ? pattern : "", texts_of(parts, count),
+                                            text_of(from, from_size), from_c(after)));
   });
 }
 
 int tidecast_reader_wait(tidecast_reader* reader, const tidecast_bytes* keys, const tidecast_bytes* values,
                          size_t count, int64_t timeout_us, const tidecast_reading** reading) {
-  return or_else(-1, [&] {
+  return on_reader(reader, -1, [&](auto& source, Results& results) {
     given(keys, count), given(values, count), given(reading);
     std::vector<std::string_view> names(count);
     std::vector<std::optional<std::string_view>> known(count);
@@ -168,8 +214,8 @@ int tidecast_reader_wait(tidecast_reader* reader, const tidecast_bytes* keys, co
       names[at] = text_of(keys[at].data, keys[at].size);
       if (values[at].data) known[at].emplace(values[at].data, values[at].size);
     }
-    const auto changed = given(reader).source.wait(names, known, std::chrono::microseconds(timeout_us));
-    *reading = changed ? given(reader).results.keep(*changed, 0) : nullptr;
+    const auto changed = source.wait(names, known, std::chrono::microseconds(timeout_us));
+    *reading = changed ? results.keep(*changed, 0) : nullptr;
     return changed ? 1 : 0;
   });
 }
@@ -233,18 +279,7 @@ int tidecast_write_unchanged(tidecast_write* write, const char* key, size_t key_
 
 tidecast_client* tidecast_client_open(const tidecast_client_options* options) {
   return or_null([&] {
-    const tidecast_client_options from = whole(given(options));
-    ClientOptions to;
-    std::istringstream list(from.servers ? from.servers : "");
-    for (std::string server; std::getline(list >> std::ws, server, ',');) to.servers.push_back(server);
-    if (from.name) to.name = from.name;
-    if (from.user) to.user = from.user;
-    if (from.password) to.password = from.password;
-    if (from.tls_ca) to.tls_ca = from.tls_ca;
-    if (from.timeout_ms > 0) to.timeout = std::chrono::milliseconds(from.timeout_ms);
-    if (from.silence_ms > 0) to.silence = std::chrono::milliseconds(from.silence_ms);
-    if (from.read_timeout_ms > 0) to.read_timeout = std::chrono::milliseconds(from.read_timeout_ms);
-    return new tidecast_client{Client(to), client::PerThread<Results>(false)};
+    return new tidecast_client{Client(to_options(given(options))), client::PerThread<Results>(false)};
   });
 }
 

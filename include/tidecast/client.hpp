@@ -36,6 +36,8 @@ struct ClientOptions {
   // How long a node may be silent, beyond `patience`, before a read tries another. If none has answered, the
   // last try waits for `silence`.
   std::chrono::milliseconds read_timeout{50};
+  // Only for a FallbackReader: how long a read may take in all.
+  std::chrono::milliseconds fallback_timeout{10};
 };
 
 inline constexpr std::size_t kMostBatchQueries = 16'384;

@@ -236,7 +236,13 @@ typedef struct {
   int64_t timeout_ms;
   int64_t silence_ms;
   int64_t read_timeout_ms;
+  int64_t fallback_timeout_ms;
 } tidecast_client_options;
+
+/* A tidecast::FallbackReader, which takes every call of a reader. */
+tidecast_reader* tidecast_reader_open_with(const char* table, const tidecast_client_options* options);
+/* Why it has no other node to ask just now. Empty if it has one. */
+const char* tidecast_reader_trouble(tidecast_reader* reader);
 
 tidecast_client* tidecast_client_open(const tidecast_client_options* options);
 /* For a task that moves between threads. Close it as a client. */

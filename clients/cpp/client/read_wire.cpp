@@ -7,10 +7,6 @@ void append_sequence(std::string& command, SequenceNumber number) {
                    : append_word(command, to_word(number));
 }
 
-SequenceNumber to_send(const Roster& roster, SequenceNumber passed) {
-  return passed.book != 0 && passed.book == roster.book_id() ? roster.own(passed) : passed;
-}
-
 Reading to_refusal(const Reply& reply, std::string& reason) {
   if (reply.is_error("BEHIND")) return {.refusal = Refusal::behind, .reason = "behind"};
   if (reply.is_error("STALE")) {

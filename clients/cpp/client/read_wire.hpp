@@ -1,9 +1,8 @@
 // What all of a client's reads send, and what a node's refusals mean.
 #pragma once
 
+#include "base/books.hpp"
 #include "client/connection.hpp"
-#include "client/roster.hpp"
-#include "tidecast/reader.hpp"
 
 namespace tidecast::client {
 
@@ -13,12 +12,16 @@ class Forbidden : public Rejected {
   using Rejected::Rejected;
 };
 
+constexpr Reading kUnreachable{.refusal = Refusal::stale, .reason = "unreachable"};
+
 // As Connection::receive() takes it.
 using OnSilence = std::function<Duration(Duration)>;
 
 void append_sequence(std::string& command, SequenceNumber number);
-// A number that the program has passed, as it is sent.
-SequenceNumber to_send(const Roster& roster, SequenceNumber passed);
+// A number as it is sent to a node of `book`. One of that book names it only if it needs to.
+inline SequenceNumber to_send(std::uint64_t book, SequenceNumber number) {
+  return number.book == book && !needs_book(number.value) ? SequenceNumber(number.value) : number;
+}
 // Numbers of two books may have one value.
 inline auto whole(SequenceNumber number) { return std::pair(number.value, number.book); }
 

@@ -14,8 +14,6 @@ constexpr std::size_t kRangesInCommand = 32;
 // The node works on these while the rest are encoded.
 constexpr std::size_t kBytesInSend = 4096;
 
-constexpr Reading kUnanswered{.refusal = Refusal::stale, .reason = "unreachable"};
-
 const char* objection_to(Reader::Ranges ranges) {
   if (layouts::has_too_many(ranges)) return "too_many_keys";
   const auto is_long = [](const Range& range) { return range.key.size() > kMaxKeyBytes; };
@@ -36,24 +34,23 @@ void sort_falling(std::vector<SequenceNumber>& numbers) {
 
 }  // namespace
 
-bool RemoteBatch::begin(const Roster& roster, std::span<const std::uint64_t> carried,
+bool RemoteBatch::begin(std::uint64_t book, std::span<const std::uint64_t> carried,
                         std::span<const Query> queries) {
-  roster_ = &roster;
   queries_ = queries;
   carried_.clear();
-  for (const std::uint64_t number : carried) carried_.push_back(roster.own(number));
+  for (const std::uint64_t number : carried) carried_.push_back(to_send(book, {number, book}));
   sort_falling(carried_);
   lost_.clear();
   open_.clear();
   copies_.clear();
   bytes_ = 0;
-  readings_.assign(queries.size(), kUnanswered);
+  readings_.assign(queries.size(), kUnreachable);
   std::uint32_t values = 0;
   for (std::uint32_t at = 0; at < queries.size(); ++at) {
     if (const char* const objection = objection_to(queries[at].ranges)) {
       readings_[at] = {.refusal = Refusal::invalid, .reason = objection};
     } else {
-      open_.push_back({at, values, to_send(roster, queries[at].after)});
+      open_.push_back({at, values, to_send(book, queries[at].after)});
       values += queries[at].ranges.size();
     }
   }
@@ -145,7 +142,7 @@ bool RemoteBatch::take_reply(const Command& command, const Reply& reply) {
     const Reading refusal = keep_refusal(reply);
     const bool is_due = own.size() > 1 && may_be_for_one_key(refusal);
     for (Open& open : own) {
-      refuse(open, is_due ? kUnanswered : refusal, command.after);
+      refuse(open, is_due ? kUnreachable : refusal, command.after);
       open.is_due = is_due;
     }
     return !is_due;
@@ -200,8 +197,7 @@ std::string_view RemoteBatch::keep(std::string_view bytes) {
   return {copy, bytes.copy(copy, bytes.size())};
 }
 
-Reading RemoteBatch::accept() {
-  const std::uint64_t book = roster_->book_id();
+Reading RemoteBatch::accept(std::uint64_t book) {
   std::optional<Reading> lag;
   std::uint64_t highest = 0;
   std::erase_if(open_, [&](Open& open) {
@@ -219,7 +215,7 @@ Reading RemoteBatch::accept() {
   });
   if (open_.empty()) return {};
   // So the numbers still rise after a node has stalled in the middle of a batch.
-  carried_.push_back(roster_->own(highest));
+  carried_.push_back(to_send(book, {highest, book}));
   sort_falling(carried_);
   if (!lag) throw Forbidden("a query is forbidden");
   return *lag;
@@ -227,7 +223,7 @@ Reading RemoteBatch::accept() {
 
 std::span<const Reading> RemoteBatch::end(const Reading& last) {
   for (const Open& open : open_) {
-    if (readings_[open.query].reason == kUnanswered.reason) readings_[open.query] = last;
+    if (readings_[open.query].reason == kUnreachable.reason) readings_[open.query] = last;
   }
   return readings_;
 }

@@ -14,14 +14,14 @@ class RemoteBatch {
   static constexpr Reading kForbidden{.refusal = Refusal::invalid, .reason = "forbidden"};
   static constexpr std::size_t kMostBytes = 256 << 20;
 
-  // Drops the last result. The first and the last argument must last until end(). False if no query is open.
-  bool begin(const Roster& roster, std::span<const std::uint64_t> carried, std::span<const Query> queries);
+  // Drops the last result. The queries must last until end(). False if no query is open.
+  bool begin(std::uint64_t book, std::span<const std::uint64_t> carried, std::span<const Query> queries);
   void queue(Connection& connection);
   // True if the node gave a result. Throws std::length_error once the values pass kMostBytes.
   bool hear(Connection& connection, const OnSilence& on_silence);
   // Returns a refusal that is_lag(), if it leaves one. Otherwise it throws Forbidden if a query is still
   // open.
-  Reading accept();
+  Reading accept(std::uint64_t book);
   // An open query that has no refusal of its own gets `last`.
   std::span<const Reading> end(const Reading& last);
 
@@ -55,7 +55,6 @@ class RemoteBatch {
   void refuse(Open& open, const Reading& refusal, SequenceNumber number) const;
   std::string_view keep(std::string_view bytes);
 
-  const Roster* roster_ = nullptr;
   std::span<const Query> queries_;
   std::vector<SequenceNumber> carried_;  // Falling.
   std::vector<std::uint64_t> lost_;

@@ -63,8 +63,8 @@ void RemoteReads::expect(Scratch& scratch, Least least, std::optional<std::size_
   scratch.pattern.clear();
   scratch.batch = nullptr;
   std::vector<SequenceNumber>& numbers = scratch.numbers;
-  numbers.assign(1, to_send(roster_, least.passed));
-  for (const std::uint64_t number : least.carried) numbers.push_back(roster_.own(number));
+  numbers.assign(1, to_send(book(), least.passed));
+  for (const std::uint64_t number : least.carried) numbers.push_back(to_send(book(), {number, book()}));
   std::ranges::sort(numbers, std::greater(), whole);
   numbers.erase(std::ranges::unique(numbers, {}, whole).begin(), numbers.end());
   while (numbers.size() > 1 && numbers.back() == 0) numbers.pop_back();
@@ -154,7 +154,7 @@ std::span<const Reading> RemoteReads::read_batch(Scratch& scratch, RemoteBatch& 
                                                  std::span<const Query> queries) {
   expect(scratch, {}, std::nullopt);
   scratch.batch = &batch;
-  if (!batch.begin(roster_, carried, queries)) return batch.end({});
+  if (!batch.begin(book(), carried, queries)) return batch.end({});
   try {
     return batch.end(ask_any(scratch));
   } catch (const Forbidden&) {
@@ -174,7 +174,7 @@ Reading RemoteReads::hear(Connection& connection, Scratch& scratch, std::string&
                           const std::function<void()>& admit, const OnSilence& on_silence) const {
   if (scratch.batch) {
     if (scratch.batch->hear(connection, on_silence)) admit();
-    return scratch.batch->accept();
+    return scratch.batch->accept(book());
   }
   Reading reading = to_reading(connection.receive(on_silence), scratch, reason);
   const bool is_result = reading || reading.refusal == Refusal::discarded;
@@ -187,7 +187,7 @@ Reading RemoteReads::hear(Connection& connection, Scratch& scratch, std::string&
     scratch.refused = number;
   }
   if (is_result) admit();
-  reading.sequence.book = roster_.book_id();
+  reading.sequence.book = book();
   return reading;
 }
 

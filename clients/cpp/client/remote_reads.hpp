@@ -40,9 +40,10 @@ class RemoteReads {
                                       std::span<const std::uint64_t> carried, std::span<const Query> queries);
 
  protected:
-  // `roster` must outlive this.
-  explicit RemoteReads(const Roster& roster) : roster_(roster) {}
+  RemoteReads() = default;
 
+  // Of the nodes that it asks, or 0 until one has answered.
+  virtual std::uint64_t book() const = 0;
   // Tries nodes with the next two. For a batch, an answer that is_lag() means that some query is unserved.
   virtual Reading ask_any(Scratch& scratch) = 0;
   static void queue(Connection& connection, Scratch& scratch);
@@ -54,8 +55,6 @@ class RemoteReads {
 
  private:
   void expect(Scratch& scratch, Least least, std::optional<std::size_t> keys) const;
-
-  const Roster& roster_;
 };
 
 }  // namespace tidecast::client

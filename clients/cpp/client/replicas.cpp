@@ -16,8 +16,7 @@ constexpr Duration kShunAfterNoIndex = 10s;
 
 }  // namespace
 
-Replicas::Replicas(Cluster& cluster, const ClientOptions& options)
-    : RemoteReads(cluster.roster()), cluster_(cluster), options_(options) {}
+Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cluster), options_(options) {}
 
 void Replicas::hang_up() {
   const std::lock_guard lock(mutex_);
@@ -76,7 +75,7 @@ Reading Replicas::ask_any(Scratch& scratch) {
   if (course.failure) std::rethrow_exception(course.failure);
   if (course.no_index && (course.lost.empty() || course.no_index->reason == "no_room"))
     return *course.no_index;
-  return {.refusal = Refusal::stale, .reason = "unreachable"};
+  return kUnreachable;
 }
 
 bool Replicas::take_answer(Try& attempt, const Reading& answer, const Scratch& scratch, Course& course) {

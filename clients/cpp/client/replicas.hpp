@@ -45,6 +45,7 @@ class Replicas : public RemoteReads {
   };
   struct Course;
 
+  std::uint64_t book() const override { return cluster_.roster().book_id(); }
   Reading ask_any(Scratch& scratch) override;
   std::optional<Try> choose(const Scratch& scratch, Course& course);
   void copy_roster();  // It needs the lock.

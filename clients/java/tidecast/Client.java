@@ -19,12 +19,43 @@ import java.util.function.ToLongBiFunction;
  * which alone gets their outcomes.
  */
 public final class Client extends Session {
-  /** Null means the default: no name, no login, plain TCP, a timeout of 10 s, and 50 ms for each node a read tries. */
+  /**
+   * Null means the default: no name, no login, plain TCP, a timeout of 10 s, 50 ms for each node that a read tries, and
+   * 10 ms in all for a Reader's read that falls back.
+   */
   public record Options(
       List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout,
-      Duration readTimeout) {
+      Duration readTimeout, Duration fallbackTimeout) {
+    public Options(List<String> servers) {
+      this(servers, null, null, null, null, null);
+    }
+
     public Options(List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout) {
       this(servers, name, user, password, tlsCa, timeout, null);
+    }
+
+    public Options(
+        List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout,
+        Duration readTimeout) {
+      this(servers, name, user, password, tlsCa, timeout, readTimeout, null);
+    }
+
+    public Options withFallbackTimeout(Duration fallbackTimeout) {
+      return new Options(servers, name, user, password, tlsCa, timeout, readTimeout, fallbackTimeout);
+    }
+
+    /** A tidecast_client_options. The caller closes it. */
+    Memory toC() {
+      return Library.options(
+          Library.terminated(String.join(",", servers)),
+          Library.terminated(name),
+          Library.terminated(user),
+          Library.terminated(password),
+          Library.terminated(tlsCa),
+          millis(timeout),
+          null,
+          millis(readTimeout),
+          millis(fallbackTimeout));
     }
   }
 
@@ -200,15 +231,7 @@ public final class Client extends Session {
   }
 
   private static long open(Options options) {
-    try (Memory struct = Library.options(
-        Library.terminated(String.join(",", options.servers())),
-        Library.terminated(options.name()),
-        Library.terminated(options.user()),
-        Library.terminated(options.password()),
-        Library.terminated(options.tlsCa()),
-        millis(options.timeout()),
-        null,
-        millis(options.readTimeout()))) {
+    try (Memory struct = options.toC()) {
       return Library.address(Library.tidecast_client_open(struct));
     }
   }

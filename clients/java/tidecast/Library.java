@@ -22,6 +22,8 @@ final class Library {
   static native long tidecast_reading_copy(long reading, long to, long room);
 
   static native long tidecast_reader_open(byte[] table);
+  static native long tidecast_reader_open_with(byte[] table, Pointer options);
+  static native long tidecast_reader_trouble(long reader);
   static native void tidecast_reader_close(long reader);
   static native void tidecast_reader_set_patience(long reader, long microseconds);
   static native long tidecast_reader_read(long reader, long after, long ranges, long count);

@@ -17,6 +17,20 @@ public final class Reader extends NodeSource {
     super(Library.tidecast_reader_open(Library.terminated(table)));
   }
 
+  /** A read that its own node refuses as stale or behind goes to another node. It never returns a lower number. */
+  public Reader(Path table, Client.Options options) {
+    super(open(table, options));
+  }
+
+  public Reader(Path table, List<String> servers) {
+    this(table, new Client.Options(servers));
+  }
+
+  /** Why it has no other node to ask just now. Empty if it has one. */
+  public synchronized String trouble() {
+    return Library.text(Library.tidecast_reader_trouble(address()));
+  }
+
   /** How long a read may spin for freshness before it is refused. The default is 1 ms. */
   public synchronized void setPatience(Duration patience) {
     Library.tidecast_reader_set_patience(address(), TimeUnit.MICROSECONDS.convert(patience));
@@ -89,5 +103,11 @@ public final class Reader extends NodeSource {
   @Override
   void free(long handle) {
     Library.tidecast_reader_close(handle);
+  }
+
+  private static long open(Path table, Client.Options options) {
+    try (Memory struct = options.toC()) {
+      return Library.address(Library.tidecast_reader_open_with(Library.terminated(table), struct));
+    }
   }
 }

@@ -1,12 +1,37 @@
 #include "reads.hpp"
+#include "tidecast/fallback_reader.hpp"
 
 namespace tidecast::python {
 namespace {
 
-class SharedReader : public Reads<Reader> {
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+template <class Source>
+class SharedReader : public Reads<Source> {
  public:
-  explicit SharedReader(const std::function<Reader()>& open) : Reads("reader", PyExc_ValueError, open) {
-    keep(wait_for(open));
+  using Keys = Reads<Source>::Keys;
+  using Loan = Reads<Source>::Loan;
+
+  explicit SharedReader(const std::function<Source()>& open)
+      : Reads<Source>("reader", PyExc_ValueError, open) {
+    this->keep(wait_for(open));
+  }
+
+  static void add_to(PyObject* module, const char* name) {
+    Reads<Source>::template define<SharedReader>()
+        .template def<&SharedReader::wait>("wait(keys, values, timeout)")
+        .template def<&SharedReader::trouble>("trouble()")
+        .template def<&SharedReader::close>("close()")
+        .add_to(module, name);
+  }
+
+  Ref trouble() {
+    if constexpr (std::is_same_v<Source, Reader>) {
+      return to_text("it was given no servers");
+    } else {
+      return to_text(Loan(*this).source->trouble());
+    }
   }
 
   std::optional<Ref> wait(const Keys& keys, const std::vector<std::optional<std::string_view>>& values,
@@ -14,28 +39,48 @@ class SharedReader : public Reads<Reader> {
     return in_slices(timeout, [&](std::chrono::microseconds most) {
       const Loan loan(*this);
       const auto changed = wait_for([&] { return loan.source->wait(keys, values, most); });
-      return changed ? std::optional(to_python(served(*changed))) : std::nullopt;
+      return changed ? std::optional(to_python(this->served(*changed))) : std::nullopt;
     });
   }
 };
 
 Ref open_reader(Module /*module*/, const std::string& table,
                 std::optional<std::chrono::microseconds> patience) {
-  return Object<SharedReader>::make([patience, file = std::filesystem::absolute(table)] {
+  return Object<SharedReader<Reader>>::make([patience, file = std::filesystem::absolute(table)] {
     Reader reader = Reader::open(file);
     if (patience) reader.set_patience(*patience);
     return reader;
   });
 }
 
+Ref open_fallback_reader(Module /*module*/, const std::string& table, std::optional<microseconds> patience,
+                         const std::vector<std::string>& servers, const std::string& user,
+                         const std::string& password, const std::string& tls_ca, microseconds timeout) try {
+  const ClientOptions options{.servers = servers,
+                              .user = user,
+                              .password = password,
+                              .tls_ca = tls_ca,
+                              .fallback_timeout = std::chrono::ceil<milliseconds>(timeout)};
+  const auto first = share(wait_for([&] { return FallbackReader::open(table, options); }));
+  return Object<SharedReader<FallbackReader>>::make([first, patience] {
+    FallbackReader reader = first->session();
+    if (patience) reader.set_patience(*patience);
+    return reader;
+  });
+} catch (const std::invalid_argument& error) {
+  raise(PyExc_ValueError, error.what());
+}
+
 }  // namespace
 
 void add_reader(PyObject* module) {
-  SharedReader::define<SharedReader>()
-      .def<&SharedReader::wait>("wait(keys, values, timeout)")
-      .def<&SharedReader::close>("close()")
-      .add_to(module, "tidecast._core.Reader");
-  Class<Module>().def<open_reader>("open_reader(table, patience)").add_functions_to(module);
+  SharedReader<Reader>::add_to(module, "tidecast._core.Reader");
+  SharedReader<FallbackReader>::add_to(module, "tidecast._core.FallbackReader");
+  Class<Module>()
+      .def<open_reader>("open_reader(table, patience)")
+      .def<open_fallback_reader>(
+          "open_fallback_reader(table, patience, servers, user, password, tls_ca, fallback_timeout)")
+      .add_functions_to(module);
 }
 
 }  // namespace tidecast::python

@@ -2,7 +2,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 from . import _core
@@ -86,12 +86,28 @@ class NodeSource(Source):
 
 
 class Reader(NodeSource):
-    """The local reader. It follows its node through restarts and reloads."""
+    """The local reader. It follows its node through restarts and reloads.
+
+    With `servers`, a read that its own node refuses as stale or behind goes to another node, within
+    `fallback_timeout` in all, and no read returns a number below an earlier one. The login is as in Client.
+    """
 
     _native: _core.Reader
 
-    def __init__(self, table: str | os.PathLike[str], patience: float | None = None) -> None:
-        self._native = _core.open_reader(os.fsencode(table), patience)
+    def __init__(self, table: str | os.PathLike[str], patience: float | None = None, *,
+                 servers: Sequence[str] | None = None, user: str = "default", password: str | None = None,
+                 tls_ca: str | os.PathLike[str] | None = None, fallback_timeout: float = 0.01) -> None:
+        if servers is None:
+            self._native = _core.open_reader(os.fsencode(table), patience)
+        else:
+            self._native = _core.open_fallback_reader(os.fsencode(table), patience, servers, user,
+                                                      password or "", os.fsencode(tls_ca or ""),
+                                                      fallback_timeout)
+
+    @property
+    def trouble(self) -> str:
+        """Why it has no other node to ask just now. Empty if it has one."""
+        return self._native.trouble()
 
     def wait(self, key: Data, value: Data | None, timeout: float | None = None) -> Reading | None:
         """Sleeps until the key does not have that value, and returns that read. None at the timeout.

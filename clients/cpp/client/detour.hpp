@@ -1,0 +1,29 @@
+#pragma once
+
+#include "client/neighbours.hpp"
+#include "client/remote_reads.hpp"
+
+namespace tidecast::client {
+
+// Reads that each make one try of one neighbour, and that end by a deadline. For one thread.
+class Detour : public RemoteReads {
+ public:
+  // For the reads that follow.
+  void aim(Neighbours& neighbours, std::uint64_t book, Instant deadline, Duration longest_silence) {
+    neighbours_ = &neighbours;
+    book_ = book;
+    deadline_ = deadline;
+    longest_silence_ = longest_silence;
+  }
+
+ private:
+  std::uint64_t book() const override { return book_; }
+  Reading ask_any(Scratch& scratch) override;
+
+  Neighbours* neighbours_ = nullptr;
+  std::uint64_t book_ = 0;
+  Instant deadline_;
+  Duration longest_silence_{};
+};
+
+}  // namespace tidecast::client

@@ -1,0 +1,234 @@
+#include "client/neighbours.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/interruptible.hpp"
+#include "client/checkup.hpp"
+#include "client/signals_blocked.hpp"
+
+namespace tidecast::client {
+namespace {
+
+constexpr std::size_t kWanted = 3;
+constexpr Duration kTendEvery = 100ms, kLongestPause = 2s;
+// A read that finds no node free looks at its own again after this.
+constexpr Duration kMoment = 200us;
+// For so long after a failure, a node comes after the others.
+constexpr Duration kGrudge = 100ms;
+
+// It passes every handler, since it is no std::exception.
+struct Stopped {};
+
+std::optional<TableOrigin> read_origin(const std::filesystem::path& path) {
+  const Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  std::array<char, 256> text{};
+  const ssize_t size = file ? ::read(file.get(), text.data(), text.size()) : -1;
+  return size > 0 ? TableOrigin::parse({text.data(), static_cast<std::size_t>(size)}) : std::nullopt;
+}
+
+ClientOptions with_full_path(ClientOptions options) {
+  if (!options.tls_ca.empty()) options.tls_ca = std::filesystem::absolute(options.tls_ca);
+  return options;
+}
+
+}  // namespace
+
+Neighbours::Loan::Loan(Neighbours& lender, std::shared_ptr<Node> node)
+    : lender_(lender), node_(std::move(node)), connection_(std::move(node_->idle)) {}
+
+Neighbours::Loan::~Loan() {
+  {
+    const std::lock_guard lock(lender_.mutex_);
+    if (!has_served_) node_->failed = Clock::now();
+    if (is_sound_) node_->idle = std::move(connection_);
+    node_->is_connected = is_sound_;
+    lender_.has_lost_ |= !is_sound_;
+  }
+  (is_sound_ ? lender_.changed_ : lender_.wanted_).notify_all();
+}
+
+Neighbours::Neighbours(const std::filesystem::path& table, const ClientOptions& options)
+    : origin_file_(TableOrigin::file_of(table)), options_(with_full_path(options)) {
+  owner.claim();
+  const SignalsBlocked blocked;
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void Neighbours::await_start() {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, options_.silence, [&] { return has_started_; });
+  if (has_started_ && refusal_ && std::ranges::none_of(nodes_, &Node::is_connected))
+    std::rethrow_exception(refusal_);
+}
+
+std::optional<Neighbours::Loan> Neighbours::borrow(std::uint64_t book) {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Node> best;
+  const auto choose = [&] {
+    const Instant now = Clock::now();
+    const auto rank = [&](const Node& node) {
+      return std::tuple(now < node.failed + kGrudge ? node.failed : Instant{}, node.is_voter,
+                        node.is_primary);
+    };
+    for (const std::shared_ptr<Node>& node : nodes_) {
+      const bool rests = now < node->failed + options_.fallback_timeout / 10;
+      if (node->idle && !rests && book == book_ && (!best || rank(*node) < rank(*best))) best = node;
+    }
+    return best != nullptr;
+  };
+  if (!changed_.wait_for(lock, kMoment, choose)) return std::nullopt;
+  return std::optional<Loan>(std::in_place, *this, std::move(best));
+}
+
+std::string Neighbours::trouble() const {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::any_of(nodes_, &Node::is_connected)) return "";
+  return trouble_.empty() ? "it is connected to no other node" : trouble_;
+}
+
+void Neighbours::run(const std::stop_token& stop) try {
+  const Interruptible interruptible(
+      [&] {
+        if (stop.stop_requested()) throw Stopped();
+      },
+      Clock::now());
+  while (!stop.stop_requested()) {
+    try {
+      tend();
+    } catch (const std::exception& error) {
+      set_trouble(error.what());
+    }
+    std::unique_lock lock(mutex_);
+    has_started_ |= book_ != 0;
+    changed_.notify_all();
+    wanted_.wait_for(lock, stop, has_started_ ? kTendEvery : kTendEvery / 10,
+                     [&] { return std::exchange(has_lost_, false); });
+  }
+} catch (const Stopped&) {
+  return;
+}
+
+// It keeps the best few, and lets go of another only once it has those.
+void Neighbours::tend() {
+  if (!follow_origin()) return;
+  std::uint64_t version = 0;
+  // Nodes tell of the voters, and their own roles.
+  for (int round = 0; round < 2 && std::exchange(version, cluster_->roster().version()) != version; ++round) {
+    std::size_t kept = 0;
+    for (const std::shared_ptr<Node>& node : rank_nodes()) {
+      if (kept < kWanted) {
+        kept += check(*node) || dial(*node);
+      } else if (const std::lock_guard lock(mutex_); node->idle) {
+        node->idle.reset();
+        node->is_connected = false;
+      }
+    }
+  }
+}
+
+bool Neighbours::follow_origin() {
+  const std::optional<TableOrigin> origin = read_origin(origin_file_);
+  if (!origin && !cluster_)
+    set_trouble(fmt::format("{} does not say whose the table is: its node writes that once it has joined",
+                            origin_file_.string()));
+  if (!origin || (cluster_ && *origin == origin_)) return cluster_.has_value();
+  {
+    const std::lock_guard lock(mutex_);
+    nodes_.clear();
+    book_ = origin->book.value;
+  }
+  origin_ = *origin;
+  cluster_.emplace(options_.servers, Access{options_.user, options_.password, options_.tls_ca},
+                   options_.silence);
+  cluster_->roster().stay_with(to_string(origin_.cluster));
+  return true;
+}
+
+std::vector<std::shared_ptr<Neighbours::Node>> Neighbours::rank_nodes() {
+  std::vector<std::shared_ptr<Node>> ranked;
+  const std::vector<Roster::Node> known = cluster_->roster().nodes();
+  const std::lock_guard lock(mutex_);
+  for (std::size_t at = 0; at < known.size(); ++at) {
+    if (at == nodes_.size()) nodes_.push_back(std::make_shared<Node>(known[at].server));
+    Node& node = *nodes_[at];
+    node.is_voter |= known[at].is_voter;
+    node.is_primary = known[at].is_primary;
+    if (known[at].is_ours() || node.is_connected) ranked.push_back(nodes_[at]);
+  }
+  std::ranges::stable_sort(ranked, {}, [now = Clock::now()](const std::shared_ptr<Node>& node) {
+    const bool is_shunned = now < node->shunned_until;
+    return std::tuple(is_shunned, is_shunned && !node->is_connected, node->is_voter, node->is_primary);
+  });
+  return ranked;
+}
+
+bool Neighbours::dial(Node& node) try {
+  if (Clock::now() < node.due) return false;
+  // A frozen node must not keep it from the others for long, and a far one must get its time in the end.
+  const Duration timeout = std::min<Duration>(options_.read_timeout * (1 << node.misses),
+                                              std::max(options_.silence, options_.read_timeout));
+  auto connection = std::make_unique<Connection>(cluster_->connect(node.server, timeout));
+  const auto patience = std::chrono::floor<std::chrono::microseconds>(options_.fallback_timeout) / 10;
+  connection->call({"PATIENCE", std::to_string(patience.count())});
+  admit(node, std::move(connection));
+  return true;
+} catch (const std::exception& error) {
+  note_failure(node, error);
+  return false;
+}
+
+bool Neighbours::check(Node& node) try {
+  std::unique_ptr<Connection> connection;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!node.idle || Clock::now() < node.checked + Checkup::kEvery) return node.is_connected;
+    connection = std::move(node.idle);
+  }
+  connection->set_timeout(options_.read_timeout);
+  admit(node, std::move(connection));
+  return true;
+} catch (const std::exception& error) {
+  note_failure(node, error);
+  return false;
+}
+
+void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
+  const Duration staleness = connection->info().number("staleness_us") * 1us;
+  cluster_->on_info(*connection);
+  const Identity& who = connection->identity();
+  if (who.cluster != to_string(origin_.cluster) || who.site.book != to_string(origin_.book))
+    throw ConnectionLost(node.server + " is not of the table's cluster and book");
+  if (who.is_primary) cluster_->roster().on_nodes(who, connection->nodes());
+  cluster_->find_voters(*connection, Clock::now(), options_.read_timeout);
+  if (who.number == origin_.node) throw ConnectionLost(node.server + " is the table's own node");
+  if (staleness == Duration{} || staleness > origin_.staleness)
+    throw ConnectionLost(node.server + " has a looser staleness bound than the table's node");
+
+  node.misses = 0;
+  node.checked = Clock::now();
+  node.shunned_until = who.is_serving ? Instant{} : node.checked + 2 * Checkup::kEvery;
+  const std::lock_guard lock(mutex_);
+  node.is_voter = who.is_voter();
+  node.is_connected = true;
+  node.idle = std::move(connection);
+  changed_.notify_all();
+}
+
+void Neighbours::note_failure(Node& node, const std::exception& error) {
+  node.misses = std::min(node.misses + 1, 10);
+  node.due = Clock::now() + std::min<Duration>(kTendEvery / 4 * (1 << node.misses), kLongestPause);
+  const std::lock_guard lock(mutex_);
+  node.is_connected = false;
+  const bool is_loss = dynamic_cast<const ConnectionLost*>(&error) != nullptr;
+  if (!is_loss && !has_started_) refusal_ = std::current_exception();
+  trouble_ = error.what();
+}
+
+void Neighbours::set_trouble(std::string text) {
+  const std::lock_guard lock(mutex_);
+  trouble_ = std::move(text);
+}
+
+}  // namespace tidecast::client
