@@ -16,6 +16,7 @@ bool only_loads(const Options& options) { return options.seconds == 0 && options
 
 void refuse_contradictions(const Options& options) {
   if (options.names && options.via != Via::local) fail("--names needs --via local");
+  if (options.falls_back && options.via != Via::local) fail("--fall-back needs --via local");
   if (options.dir.empty() == (options.servers.empty() && options.tables.empty()))
     fail("name a lab with --dir, or else nodes with --server and --table");
   if (options.event != Event::none && (options.dir.empty() || options.writes == 0))

@@ -1,5 +1,7 @@
 #include "bench/named_reads.hpp"
 
+#include <tidecast/fallback_reader.hpp>
+
 namespace tidecast::bench {
 namespace {
 
@@ -17,7 +19,8 @@ std::optional<std::string_view> join(std::span<const FieldValue> fields, std::sp
 
 }  // namespace
 
-std::span<const Reading> NamedReads::read_batch(Reader& reader, std::span<const Query> queries,
+template <class Source>
+std::span<const Reading> NamedReads::read_batch(Source& reader, std::span<const Query> queries,
                                                 std::span<const KeyNumber> keys) {
   fields_.resize(2 * keys.size());
   bytes_.resize(keys.size());
@@ -52,5 +55,9 @@ std::span<const Reading> NamedReads::read_batch(Reader& reader, std::span<const 
   }
   return readings_;
 }
+template std::span<const Reading> NamedReads::read_batch(Reader&, std::span<const Query>,
+                                                         std::span<const KeyNumber>);
+template std::span<const Reading> NamedReads::read_batch(FallbackReader&, std::span<const Query>,
+                                                         std::span<const KeyNumber>);
 
 }  // namespace tidecast::bench

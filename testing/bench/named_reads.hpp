@@ -11,7 +11,8 @@ class NamedReads {
   explicit NamedReads(const Plan& plan) : plan_(plan) {}
 
   // `keys` has one for each range. The result is valid until the next call.
-  std::span<const Reading> read_batch(Reader& reader, std::span<const Query> queries,
+  template <class Source>
+  std::span<const Reading> read_batch(Source& reader, std::span<const Query> queries,
                                       std::span<const KeyNumber> keys);
 
  private:

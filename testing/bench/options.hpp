@@ -72,7 +72,8 @@ struct Options {
   bool plain_writes = false;  // In RESP with no sums, and not as the libraries send them.
   Via via = Via::local;
   bool ranges = false;
-  bool names = false;  // Local reads take those ranges as fields.
+  bool falls_back = false;  // Local reads do, so only those that every try refused count as refused.
+  bool names = false;       // Local reads take those ranges as fields.
   std::optional<std::size_t> read_from;
 
   Event event = Event::none;

@@ -46,6 +46,7 @@ void add_load(CLI::App& app, Options& options) {
   app.add_flag_callback(
       "--names", [&options] { options.ranges = options.names = true; },
       "Read those bytes as named fields, through the local reader");
+  app.add_flag("--fall-back", options.falls_back, "Local reads ask other nodes when their own refuses");
   app.add_option("--read-from", options.read_from, "Read only this replica");
   app.add_option("--seconds", options.seconds, "Time at the full rate, or before each event. 0 only loads")
       ->check(real_range(0.0, 86400.0));

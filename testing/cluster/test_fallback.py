@@ -1,0 +1,124 @@
+"""Which nodes a local read falls back to, and what it takes from them. test_batches.py has every language."""
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import eventually
+from test_batches import is_refused
+from test_security import SECRETS, SECURED, files, port  # noqa: F401 (fixtures)
+from tidecast import Client, Error, Reader, Refused, SequenceNumber, Write
+
+
+def open_reader(lab, *nodes, timeout=30, **options):
+    servers = [node if isinstance(node, str) else lab.address(node) for node in nodes]
+    return Reader(lab.node(5)["table"], servers=servers, fallback_timeout=timeout, **options)
+
+
+def stall(lab, fault="pause"):
+    lab.run(fault, 5)
+    eventually(lambda: is_refused(lab.node(5)["table"]))
+
+
+def outcome(reader, **options):
+    try:
+        return reader.read("k", **options).values[0].decode()
+    except Refused as refusal:
+        return refusal.reason
+
+
+def reads_at(lab, *nodes):
+    return sum(lab.info(node)["reads_served"] for node in nodes)
+
+
+def test_it_prefers_plain_replicas_and_reads_locally_whenever_it_can(lab):
+    lab.converge(lab.client().call("PUT", "k", "v"))
+    reader = open_reader(lab, 0, 1, 2, 5, 6)
+    eventually(lambda: not reader.trouble)
+    for fault, nodes, others in (("resume", [], [0, 1, 2, 3, 4, 6]), ("pause", [6], [0, 1, 2, 3, 4])):
+        stall(lab) if fault == "pause" else None
+
+        def only_those_are_asked():
+            before = reads_at(lab, *nodes), reads_at(lab, *others)
+            assert {outcome(reader) for _ in range(50)} == {"v"}
+            return (not nodes or eventually(lambda: reads_at(lab, *nodes) > before[0])
+                    ) and reads_at(lab, *others) == before[1]
+
+        eventually(only_those_are_asked, 20)
+
+
+def test_it_learns_the_voters_and_falls_back_for_every_kind_of_read(start_lab):
+    lab = start_lab(5, settings={"find.patterns": '["p:?:*"]'})
+    with Client([lab.address(0)], name="writer") as client:
+        client.declare("p:?:*", "INT")
+        lab.converge(client.write(Write().put_int("p:1:a", 7).put("k", "v")))
+    reader = open_reader(lab, 5)
+    eventually(lambda: not reader.trouble)
+    stall(lab, "kill")
+    late = open_reader(lab, 1)  # It has never seen its node run.
+    for each in (reader, late):
+        assert each.read_records("p:1:a").records == [{"value": 7}]
+        assert each.find_records("p:?:*", "1").members == {b"p:1:a": {"value": 7}}
+        assert list(each.keys("p:")) == [b"p:1:a"]
+        assert each.wait("k", "v", 0.01) is None and each.wait("k", "w").values == [b"v"]
+    if (child := os.fork()) == 0:
+        os._exit(outcome(late) != "v")
+    assert os.waitpid(child, 0)[1] == 0 and outcome(late) == "v"
+
+
+def test_no_thread_goes_back_to_its_own_nodes_older_state(lab):
+    lab.run("fault", "--to", 5, "--delay", "20ms")  # Well within the lab's bound of 100 ms.
+    reader, primary = open_reader(lab, 6, patience=0), lab.client()
+    with ThreadPoolExecutor(3) as pool:
+        for value in map(str, range(10)):
+            assert outcome(reader, after=primary.call("PUT", "k", value)) == value
+            assert set(pool.map(lambda _: outcome(reader), range(3))) == {value}
+
+
+def test_it_takes_no_older_state_from_another_node(start_lab):
+    lab = start_lab(6, settings={"timers.staleness": "20s"})  # So node 6 goes on serving what it has.
+    lab.converge(lab.client().call("PUT", "k", "old"))
+    reader = open_reader(lab, 6, timeout=3, patience=1)
+    eventually(lambda: not reader.trouble)
+    lab.run("partition", 6)
+    assert outcome(reader, after=lab.client().call("PUT", "k", "new")) == "new"
+    stall(lab, "kill")
+    assert eventually(lambda: (found := outcome(reader)) != "silent" and found) == "new"
+
+
+def test_it_keeps_to_its_nodes_cluster_and_bound(start_lab):
+    lab, other = start_lab(6, settings={"5:timers.staleness": "90ms"}), start_lab(4)
+    for each, value in (lab, "ours"), (other, "theirs"):
+        each.converge(each.client().call("PUT", "k", value))
+    stranger, looser = open_reader(lab, other.address(1), timeout=0.2), open_reader(lab, 6, timeout=0.2)
+    eventually(lambda: "of cluster" in stranger.trouble and "looser" in looser.trouble)
+    stall(lab, "kill")
+    assert [outcome(stranger), outcome(looser)] == ["silent"] * 2
+
+
+def test_a_final_refusal_ends_a_read_and_so_does_the_deadline(lab):
+    lab.converge(lab.client().call("PUT", "k", "v"))
+    reader, hasty = open_reader(lab, 6), open_reader(lab, 6, timeout=0.05)
+    before = reader.read("k").sequence
+    stall(lab)
+    assert outcome(reader, after=SequenceNumber.parse(f"{before.book ^ 1:016x}:{before}")) == "discarded"
+
+    lab.run("pause", "0-4,6")
+    assert outcome(hasty) == "silent"
+    lab.run("kill", "0-4")
+    lab.run("start", "0-4")
+    lab.run("resume", 6)
+    assert lab.read(6, "k", after=lab.client().call("PUT", "k", "w"))[1] == b"w"
+    eventually(lambda: outcome(hasty) == "w")
+
+
+def test_it_logs_in_over_tls_and_a_wrong_password_is_an_error(lab, port, files):  # noqa: F811
+    secured, trust = lab.address(SECURED), {"tls_ca": files["tls_certificate"]}
+    with pytest.raises(Error, match="WRONGPASS"):
+        open_reader(lab, secured, password="wrong", **trust)
+    reader = open_reader(lab, secured, password=SECRETS["default"], **trust)
+    stall(lab, "kill")
+    assert reader.read("k").values == [None]
+    for wrong in {"timeout": 0}, {"timeout": 61}:
+        with pytest.raises(ValueError, match="fallback_timeout"):
+            open_reader(lab, 6, **wrong)
