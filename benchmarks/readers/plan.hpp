@@ -1,7 +1,7 @@
 // What the C++ programs of benchmarks/reads.py share. Their arguments are SERVERS TABLE PLAN SECONDS.
 //
-// The plan lists accounts. Account N has 400 bytes, which begin with `number`, N, and `limit`, 3N + 1. Writes add
-// to `used`, which follows.
+// The plan lists accounts. Account N has 400 bytes, which begin with `number`, N, and `limit`, 3N + 1. Writes
+// add to `used`, which follows.
 #pragma once
 
 #include <atomic>
@@ -26,7 +26,8 @@ struct Plan {
     std::istringstream servers(arguments[1]);
     for (std::string server; std::getline(servers, server, ',');) options.servers.push_back(server);
     std::ifstream file(arguments[3]);
-    for (std::int64_t number = 0; file >> number;) accounts.push_back({number, "account:" + std::to_string(number)});
+    for (std::int64_t number = 0; file >> number;)
+      accounts.push_back({number, "account:" + std::to_string(number)});
   }
 
   // `step` makes `size` checks, from that account on, and returns how many were refused.
@@ -43,7 +44,8 @@ struct Plan {
       checks += own, refused += own_refused;
     };
     std::vector<std::jthread> others;
-    for (std::size_t each = 1; each < threads; ++each) others.emplace_back(loop, each * accounts.size() / threads);
+    for (std::size_t each = 1; each < threads; ++each)
+      others.emplace_back(loop, each * accounts.size() / threads);
     loop(0);
     others.clear();
     const std::chrono::duration<double, std::nano> took = Clock::now() - began;
@@ -63,12 +65,14 @@ inline void expect(bool holds) {
 // Both return whether the read was refused.
 inline bool judge(const Reading& reading, const Account& account) {
   const std::int64_t start[] = {account.number, 3 * account.number + 1};
-  expect(!reading || (reading.values[0]->size() == 400 && !std::memcmp(reading.values[0]->data(), start, sizeof start)));
+  expect(!reading ||
+         (reading.values[0]->size() == 400 && !std::memcmp(reading.values[0]->data(), start, sizeof start)));
   return !reading;
 }
 
 inline bool judge(const FieldReading& reading, const Account& account) {
-  expect(!reading || (reading.fields[0].integer() == 3 * account.number + 1 && reading.fields[1].integer() >= 0));
+  expect(!reading ||
+         (reading.fields[0].integer() == 3 * account.number + 1 && reading.fields[1].integer() >= 0));
   return !reading;
 }
 

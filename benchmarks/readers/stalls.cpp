@@ -1,6 +1,7 @@
 // Two gateways make a check every 100 µs while their node fails. Only the second falls back.
 #include <algorithm>
 #include <tidecast/fallback_reader.hpp>
+#include <utility>
 
 #include "plan.hpp"
 
@@ -21,9 +22,10 @@ void trade(const Plan& plan, const char* name, auto& reader) {
     waits[at] = std::chrono::duration<double, std::micro>(Clock::now() - due).count();
   }
   std::ranges::sort(waits);
-  std::printf("%s: every try refused %.3f%% of %zu checks. From their schedule, p50 %.0f, p99 %.0f, most %.0f us\n",
-              name, 100.0 * refused / waits.size(), waits.size(), waits[waits.size() / 2],
-              waits[waits.size() * 99 / 100], waits.back());
+  std::printf(
+      "%s: every try refused %.3f%% of %zu checks. From their schedule, p50 %.0f, p99 %.0f, most %.0f us\n",
+      name, 100.0 * refused / waits.size(), waits.size(), waits[waits.size() / 2],
+      waits[waits.size() * 99 / 100], waits.back());
 }
 
 }  // namespace

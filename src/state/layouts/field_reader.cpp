@@ -34,9 +34,54 @@ bool try_to_share(Range& range, const Field& field) {
   return true;
 }
 
-std::optional<Value> value_in(const Field& field, const Range& range, std::optional<std::string_view> bytes) {
-  if (!bytes || range.offset + bytes->size() < field.least_end()) return std::nullopt;
-  return field.in_range(bytes->substr(field.offset - range.offset, field.size));
+// With no call, for the usual sizes of a name.
+[[gnu::always_inline]] inline bool is_same_name(std::string_view left, std::string_view right) {
+  const std::size_t size = left.size();
+  if (size != right.size()) return false;
+  const auto ends_agree = [&]<class Word>(Word) {
+    const auto differ = [&](std::size_t at) {
+      return load<Word>(to_bytes(left).data() + at) ^ load<Word>(to_bytes(right).data() + at);
+    };
+    return (differ(0) | differ(size - sizeof(Word))) == 0;
+  };
+  if (size - 4 <= 4) return ends_agree(std::uint32_t{});
+  return size - 8 <= 8 ? ends_agree(std::uint64_t{}) : left == right;
+}
+
+// Keys of one layout mostly differ at their ends.
+[[gnu::always_inline]] inline bool is_same_key(std::string_view left, std::string_view right) {
+  if (left.size() != right.size()) return false;
+  if (left.data() == right.data()) return true;
+  return (left.empty() || left.back() == right.back()) && left == right;
+}
+
+[[gnu::noinline]] FieldValue any_value_in(const Field& field, std::uint32_t offset,
+                                          std::optional<std::string_view> bytes) {
+  if (!bytes || offset + bytes->size() < field.least_end()) return {.name = field.name};
+  return to_field_value(field, field.in_range(bytes->substr(field.offset - offset, field.size)));
+}
+
+// `bytes` are those of a range that starts at `offset`.
+[[gnu::always_inline]] inline void take_value(const Field& field, std::uint32_t offset,
+                                              const std::optional<std::string_view>& bytes,
+                                              FieldValue& value) {
+  const std::size_t from = field.offset - offset;
+  if (field.type == Type::integer && bytes && from + sizeof(std::int64_t) <= bytes->size()) [[likely]] {
+    value.type = FieldValue::Type::integer;
+    value.name = field.name;
+    value.number = load<std::int64_t>(to_bytes(*bytes).data() + from);
+    value.data = {};
+  } else {
+    value = any_value_in(field, offset, bytes);
+  }
+}
+
+// These vectors only grow, so that a read need not fill them first.
+template <class Item>
+[[gnu::always_inline]] inline Item* room_for(std::vector<Item>& items, std::size_t count) {
+  if (items.size() < count) [[unlikely]]
+    items.resize(count);
+  return items.data();
 }
 
 }  // namespace
@@ -44,6 +89,7 @@ std::optional<Value> value_in(const Field& field, const Range& range, std::optio
 void FieldReader::take(std::optional<std::string_view> entry) {
   if (version_of(entry) == version_) return;
   layouts_ = decode(entry);
+  guesses_ = {};
   version_ = version_of(entry);
 }
 
@@ -90,22 +136,22 @@ std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& 
                                                    Plan plan) {
   bool is_kept = lifetime_ == Lifetime::one_read;
   if (is_kept) queries = keep(queries);
-  std::size_t most_ranges = 0;
-  for (const FieldQuery& query : queries) most_ranges += query.fields.size() + 1;
-  ranges_.clear();
-  ranges_.reserve(most_ranges);  // So that they do not move under the queries.
-  for (bool has_ends = queries.size() >= kLeastForEnds;; has_ends = false, ranges_.clear()) {
-    queries_.assign(1, {{&kVersionRange, 1}});
-    objections_.clear();
-    places_.clear();
-    for (const FieldQuery& query : queries) {
-      const std::size_t first = ranges_.size();
-      objections_.push_back(plan(query.fields));
-      if (!has_ends) ranges_.push_back(kVersionRange);
-      queries_.push_back({std::span(ranges_).subspan(first), query.after});
+  const std::size_t count = queries.size();
+  std::size_t fields = 0;
+  for (const FieldQuery& query : queries) fields += query.fields.size();
+  Query* const asked = room_for(queries_, count + 2) + 1;
+  const char** const objections = room_for(objections_, count);
+  for (bool has_ends = count >= kLeastForEnds;; has_ends = false) {
+    Cursor next{room_for(ranges_, fields + count), room_for(places_, fields)};
+    for (std::size_t at = 0; at < count; ++at) {
+      const Range* const first = next.range;
+      objections[at] = plan(queries[at].fields, next);
+      if (!has_ends) *next.range++ = kVersionRange;
+      asked[at] = {{first, next.range}, queries[at].after};
     }
-    if (has_ends) queries_.push_back(queries_.front());
-    const std::span<const Reading> readings = read(std::span(queries_).subspan(has_ends ? 0 : 1));
+    if (has_ends) asked[-1] = asked[count] = {{&kVersionRange, 1}};
+    room_for(values_, fields);
+    const auto readings = read(has_ends ? std::span(asked - 1, count + 2) : std::span(asked, count));
     const Reading* newer = nullptr;
     if (has_ends) {
       const auto own = readings.subspan(1, queries.size());
@@ -125,51 +171,62 @@ std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& 
   }
 }
 
+[[gnu::noinline]] const char* FieldReader::resolve(const tidecast::Field& asked, Guess& guess) const {
+  const Layout* const layout = active_at(*layouts_, asked.key);
+  const Field* const field = layout ? layout->find(asked.name) : nullptr;
+  if (!field) return layout ? "no_field" : "no_layout";
+  guess = {layout, field, field->name};
+  return nullptr;
+}
+
 // It plans nothing if it has an objection, which stands only if the read confirms these layouts.
-const char* FieldReader::plan_fields(std::span<const tidecast::Field> fields) {
+[[gnu::always_inline]] inline const char* FieldReader::plan_fields(std::span<const tidecast::Field> fields,
+                                                                   Cursor& next) {
   if (fields.size() > kMaxReadKeys) return "too_many_keys";
-  const std::size_t first_range = ranges_.size(), first_place = places_.size();
-  const Layout* layout = nullptr;
-  for (const auto& [key, name] : fields) {
-    const bool is_same_key = layout && ranges_.back().key == key;
-    if (!is_same_key) layout = active_at(*layouts_, key);
-    const Field* const field = layout ? layout->find(name) : nullptr;
-    if (!field) [[unlikely]] {
-      ranges_.resize(first_range);
-      places_.resize(first_place);
-      return layout ? "no_field" : "no_layout";
+  auto [range, place] = next;
+  for (std::size_t at = 0; at < fields.size(); ++at) {
+    const auto& [key, name] = fields[at];
+    // Only one layout can match a key.
+    Guess& guess = guesses_[at % kGuesses];
+    if (!is_same_name(name, guess.name) || !guess.layout || !guess.layout->pattern().matches(key))
+        [[unlikely]] {
+      if (const char* const objection = resolve(fields[at], guess)) return objection;
     }
-    if (!is_same_key || !try_to_share(ranges_.back(), *field)) ranges_.push_back(range_of(key, *field));
-    places_.push_back({field, static_cast<std::uint32_t>(ranges_.size() - 1 - first_range)});
+    const Field& field = *guess.field;
+    if (at == 0 || !is_same_key(range[-1].key, key) || !try_to_share(range[-1], field))
+      *range++ = range_of(key, field);
+    *place++ = {&field, static_cast<std::size_t>(range - 1 - next.range)};
   }
+  next = {range, place};
   return nullptr;
 }
 
 std::span<const FieldReading> FieldReader::read_fields(std::span<const FieldQuery> queries,
                                                        const Read& read) {
-  const auto readings = read_exactly(queries, read, [&](auto fields) { return plan_fields(fields); });
-  readings_.resize(queries.size());
-  values_.resize(places_.size());
-  for (std::size_t query = 0, first = 0; query < queries.size(); ++query) {
+  const auto readings = read_exactly(
+      queries, read,
+      [&](auto fields, Cursor& next) __attribute__((always_inline)) { return plan_fields(fields, next); });
+  FieldReading* const results = room_for(readings_, queries.size());
+  const Place* place = places_.data();
+  FieldValue* value = values_.data();
+  for (std::size_t query = 0; query < queries.size(); ++query) {
     const Reading& reading = readings[query];
-    if (const char* const objection = objections_[query]) [[unlikely]] {
-      readings_[query] = {reading ? Reading{.refusal = Refusal::invalid, .reason = objection} : reading};
+    FieldReading& result = results[query];
+    const std::size_t count = queries[query].fields.size();
+    if (const char* const objection = objections_[query]; objection || !reading) [[unlikely]] {
+      result = {reading ? Reading{.refusal = Refusal::invalid, .reason = objection} : reading};
+      place += objection ? 0 : count;
       continue;
     }
-    const auto values = std::span(values_).subspan(first, queries[query].fields.size());
-    const Place* place = places_.data() + std::exchange(first, first + values.size());
-    if (!reading) [[unlikely]] {
-      readings_[query] = {reading};
-      continue;
-    }
-    for (FieldValue& value : values) {
-      const auto [field, range] = *place++;
-      value =
-          to_field_value(*field, value_in(*field, queries_[1 + query].ranges[range], reading.values[range]));
-    }
-    readings_[query] = {{.sequence = reading.sequence}, values};
+    static_cast<Reading&>(result) = reading;
+    result.values = {};
+    result.fields = {value, count};
+    const Range* const ranges = queries_[1 + query].ranges.data();
+    const auto* const bytes = reading.values.data();
+    for (const Place* const end = place + count; place != end; ++place)
+      take_value(*place->field, ranges[place->range].offset, bytes[place->range], *value++);
   }
-  return readings_;
+  return {results, queries.size()};
 }
 
 RecordReading FieldReader::read_records(SequenceNumber after, Reader::Keys keys, const Read& read) {
@@ -177,8 +234,8 @@ RecordReading FieldReader::read_records(SequenceNumber after, Reader::Keys keys,
   for (const std::string_view key : keys) whole_values_.push_back({key, {}});
   const FieldQuery query{whole_values_, after};
   std::span queries(&query, 1);
-  const auto plan = [&](std::span<const tidecast::Field> fields) -> const char* {
-    for (const tidecast::Field& field : fields) ranges_.push_back({field.key});
+  const auto plan = [](std::span<const tidecast::Field> fields, Cursor& next) -> const char* {
+    for (const tidecast::Field& field : fields) *next.range++ = {field.key};
     return nullptr;
   };
   Reading reading = read_exactly(queries, read, plan).front();

@@ -78,18 +78,33 @@ class FieldReader {
   // Where a field lies in its query's reading.
   struct Place {
     const Field* field;
-    std::uint32_t range;
+    std::size_t range;
   };
+  // Where the next of each is planned.
+  struct Cursor {
+    Range* range;
+    Place* place;
+  };
+  // A program asks for the same names again and again, so each place in a query remembers its last.
+  struct Guess {
+    const Layout* layout = nullptr;
+    const Field* field = nullptr;
+    std::string_view name;
+  };
+  static constexpr std::size_t kGuesses = 8;
 
   template <class Plan>
   std::span<const Reading> read_exactly(std::span<const FieldQuery>& queries, const Read& read, Plan plan);
-  const char* plan_fields(std::span<const tidecast::Field> fields);
+  const char* plan_fields(std::span<const tidecast::Field> fields, Cursor& next);
+  const char* resolve(const tidecast::Field& asked, Guess& guess) const;
   std::span<const FieldQuery> keep(std::span<const FieldQuery> queries);
   Reading load(SequenceNumber after, const Read& read);
 
   Lifetime lifetime_ = Lifetime::one_read;
   std::shared_ptr<const Layouts> layouts_ = decode(std::nullopt);
   Version version_ = Version::none;  // Of the entry, even if that holds something else.
+
+  std::array<Guess, kGuesses> guesses_{};
 
   std::vector<Range> ranges_;
   std::vector<Query> queries_;

@@ -141,6 +141,26 @@ TEST_F(FieldReaderTest, AnEntryThatLayoutDidNotWriteIsLoadedOnce) {
   EXPECT_EQ(reads, 4);
 }
 
+TEST_F(FieldReaderTest, NoNameOrKeyIsTakenForTheOneThatWasLastInItsPlace) {
+  for (std::size_t size = 1; size <= 20; ++size) {
+    for (std::size_t at = 0; at < size; ++at) {
+      const std::string first(size, 'n'), second = std::string(first).replace(at, 1, "m");
+      keys = {{"a:" + first, int64(1) + int64(2)},
+              {"a:" + second, int64(3) + int64(4)},
+              {"b:1", int64(5) + int64(6)}};
+      keys[std::string(kLayoutsKey)] = Layouts()
+                                           .with(active({"a:?", first, "INT", second, "INT"}))
+                                           .with(active({"b:?", second, "INT", first, "INT"}))
+                                           .entry();
+      const std::string one = "a:" + first, other = "a:" + second;
+      EXPECT_EQ(fields({{one, first}}).fields[0].integer(), 1);
+      EXPECT_EQ(fields({{one, second}}).fields[0].integer(), 2);
+      EXPECT_EQ(fields({{"b:1", second}}).fields[0].integer(), 5);
+      EXPECT_EQ(fields({{one, first}, {other, second}}).fields[1].integer(), 4);
+    }
+  }
+}
+
 TEST_F(FieldReaderTest, AKeyMayLieInTheLastResult) {
   declare(active({"a:?", "parent", "TEXT", "3"}));
   keys = {{"a:1", "a:2"}, {"a:2", "a:3"}, *keys.begin()};
