@@ -28,8 +28,9 @@ DRAWS = 500_000
 
 def build(folder: Path, root: Path, is_lone: bool) -> None:
     names = ["lone", "writes"] + ([] if is_lone else ["batches", "stalls"])
-    commands = [*(["c++", "-std=c++20", "-O2", "-I", root / "include", "-o", folder / name, SOURCES / f"{name}.cpp",
-                   root / "build/clients/cpp/libtidecast.a", "-lssl", "-lcrypto"] for name in names),
+    commands = [*(["c++", "-std=c++20", "-O2", "-I", root / "include", "-o", folder / name,
+                   SOURCES / f"{name}.cpp", root / "build/clients/cpp/libtidecast.a", "-lssl", "-lcrypto"]
+                  for name in names),
                 ["javac", "-cp", JNA, "-sourcepath", f"{root}/clients/java:{SOURCES}", "-d", folder,
                  SOURCES / ("Lone.java" if is_lone else "Batches.java")]]
     with ThreadPoolExecutor() as pool:
@@ -46,7 +47,8 @@ def load(folder: Path, server: str, accounts: int) -> None:
             book.write(f"account:{number},{base64.b64encode(value).decode()}\n")
     tidecast("import", "--server", server, book.name, "--bytes", os.path.getsize(book.name))
     adopt = "import sys, tidecast; tidecast.Client([sys.argv[1]], timeout=60).adopt('account:?', sys.argv[2])"
-    subprocess.check_call([sys.executable, "-B", "-c", adopt, server, "number INT limit INT used INT rest BYTES 376"])
+    subprocess.check_call([sys.executable, "-B", "-c", adopt, server,
+                           "number INT limit INT used INT rest BYTES 376"])
     ranks = random.choices(range(accounts), [(rank + 1) ** -0.99 for rank in range(accounts)], k=DRAWS)
     (folder / "plan").write_text("".join(f"{rank * 7919 % accounts}\n" for rank in ranks))
 
@@ -82,7 +84,7 @@ def run_size(stack: ExitStack, folder: Path, accounts: int, options: argparse.Na
     programs: list[list[object]] = [[folder / "lone"], [*java, "Lone"]]
     if not options.lone:
         programs += [[folder / "batches"], [*java, "Batches"]]
-    rows = [line for each in programs for line in lines_of(start(*each, cores=cores, seconds=options.seconds))]
+    rows = [row for each in programs for row in lines_of(start(*each, cores=cores, seconds=options.seconds))]
     rows += lines_of(start(sys.executable, "-B", SOURCES / "checks.py", cores=cores, seconds=options.seconds,
                            last="lone" if options.lone else ""))
     if not options.lone:
@@ -102,11 +104,11 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, nargs="+", default=[210_000, 2_100_000])
     parser.add_argument("--seconds", type=float, default=1, help="for each figure")
     parser.add_argument("--sleeping", action="store_true", help="with loose timers, for a few shared cores")
-    parser.add_argument("--lone", action="store_true", help="only the rows that need no remote batch or fall-back")
+    parser.add_argument("--lone", action="store_true", help="no remote batches, and no fall-back")
     parser.add_argument("--root", type=Path, default=ROOT, help="another checkout, with its build, to time")
     options = parser.parse_args()
     sizes = []
-    with tempfile.TemporaryDirectory(prefix="tidecast-reads.", dir=os.environ.get("TMPDIR", "/var/tmp")) as folder:
+    with tempfile.TemporaryDirectory(prefix="tidecast-reads.", dir="/var/tmp") as folder:
         build(Path(folder), options.root.resolve(), options.lone)
         for accounts in options.accounts:
             with ExitStack() as stack:

@@ -95,6 +95,8 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [sharing-out-the-table.md](sharing-out-the-table.md) | How can several threads change one table, with nothing that depends on their count? |
 | [entry-check.md](entry-check.md) | What check can a patch adjust cheaply, and no checksum inside a value cancel? |
 | [names-on-reads.md](names-on-reads.md) | How does a reader get a field by name, and a stock client a number that it cannot damage? |
+| [reads-in-batches.md](reads-in-batches.md) | How does one thread get a node's whole rate of reads, and Java or Python the local reader's? |
+| [falling-back.md](falling-back.md) | How does a gateway read from another node, in time and without going back? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 | [layouts.md](layouts.md) | How can guards take only declared integers, while layouts change under running writers? |

@@ -1,4 +1,4 @@
-"""Checks from Python. plan.hpp explains the arguments and the accounts. A last argument leaves out batches."""
+"""Checks from Python. plan.hpp explains the arguments and the accounts. One more leaves out batches."""
 import sys
 import time
 from collections.abc import Callable
@@ -12,7 +12,8 @@ PLAN = [(f"account:{number}", 3 * number + 1, number.to_bytes(8, "little")) for 
 Accounts = list[tuple[str, int, bytes]]
 
 
-def measure(row: str, size: int, step: Callable[[Client | Reader, Accounts], int], source: Client | Reader) -> None:
+def measure(row: str, size: int, step: Callable[[Client | Reader, Accounts], int],
+            source: Client | Reader) -> None:
     """`step` checks some accounts, and returns how many were refused."""
     step(source, PLAN[:size])
     checks, refused, began = 0, 0, time.monotonic()

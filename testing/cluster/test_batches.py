@@ -1,8 +1,8 @@
 """Batches of reads in every language: remote, local, and local with a fall-back.
 
-Each language has a program, `batches MODE TABLE SERVERS FALLBACK_MS`, that answers lines of a kind of call and
-then a key, a number and its book for each query. "fields" and "lone" read the fields a and b, and "ranges" the
-tag. For each query it prints a number, its book and the values, or else a reason, and then a semicolon.
+Each language has a program, `batches MODE TABLE SERVERS FALLBACK_MS`, that answers lines. A line has a kind of
+call, and then a key, a number and its book for each query. "fields" and "lone" read the fields a and b, and
+"ranges" the tag. For each query it prints a number, its book and the values, or a reason, and a semicolon.
 """
 import bisect
 import random
@@ -48,7 +48,8 @@ def gateways(lab, programs, spawn):  # noqa: F811
     def start(mode, fallback_ms=30_000):
         table, servers = lab.node(5)["table"], f"{lab.address(5)},{lab.address(6)}"
         settings = [f"{name}={WITH_LIBRARY[name]}" for name in ("LD_LIBRARY_PATH", "PYTHONPATH")]
-        return {f"{language} {mode}": caller(spawn("env", *settings, *program, mode, table, servers, fallback_ms))
+        arguments = mode, table, servers, fallback_ms
+        return {f"{language} {mode}": caller(spawn("env", *settings, *program, *arguments))
                 for language, program in programs.items()}
 
     def caller(child):
@@ -74,7 +75,8 @@ def test_each_query_has_its_own_answer(lab, writer, gateways):
     at = writer.write(Write().add("k:é", "a", 7).add("k:é", "b", -7))
     lab.converge(at)
     foreign = SequenceNumber.parse(f"{at.book ^ 1:016x}:{at}")
-    queries = [("k:é", at), "k:none", "plain", "other", ("k:1", foreign), "k:" + "x" * 1023, ("k:1", at + 99), "k:2"]
+    queries = [("k:é", at), "k:none", "plain", "other", ("k:1", foreign), "k:" + "x" * 1023,
+               ("k:1", at + 99), "k:2"]
     everyone = gateways("remote") | gateways("local") | gateways("fallback", 300)
     for name, call in everyone.items():
         for kind, wanted in (("fields", ["7 -7", "None None", "no_layout", "no_field"]),
@@ -110,7 +112,8 @@ def test_batches_are_right_and_never_go_back_while_nodes_fail(lab, writer, gatew
         highest = 0
         while not done.wait(0.01):
             kind, least = random.choice(["fields", "fields", "lone"]), highest
-            queries = [(skewed(), random.choice([0, writer.sequence])) for _ in range(1 if kind == "lone" else 50)]
+            count = 1 if kind == "lone" else 50
+            queries = [(skewed(), random.choice([0, writer.sequence])) for _ in range(count)]
             for (key, after), answer in zip(queries, everyone[name](kind, *queries), strict=True):
                 if not answer[0].isdigit():
                     refused.append((name, answer))
@@ -130,7 +133,7 @@ def test_batches_are_right_and_never_go_back_while_nodes_fail(lab, writer, gatew
         tasks = [pool.submit(write), *(pool.submit(read, name) for name in everyone)]
         try:
             all_are_served()
-            for fault, cure in ("pause", "resume"), ("partition", "heal"), ("kill", "start"), ("wipe", "start"):
+            for fault, cure in dict(pause="resume", partition="heal", kill="start", wipe="start").items():
                 lab.run(fault, 5)
                 eventually(lambda: is_refused(lab.node(5)["table"]))
                 all_are_served()
@@ -192,7 +195,13 @@ def test_a_remote_batch_of_large_values_is_whole_until_its_limit(lab):
     value = random.randbytes(256 * 1024)
     lab.converge(lab.client().call("WRITE", "PUT", "large", value, "PUT", "small", "v"))
     with Client([lab.address(5)], patience=20, read_timeout=30) as client:
-        assert [each.values for each in client.read_batch([["small"], ["large"]] * 40)] == [[b"v"], [value]] * 40
+        readings = client.read_batch([["small"], ["large"]] * 40)
+        assert [each.values for each in readings] == [[b"v"], [value]] * 40
         with pytest.raises(ValueError, match="256 MiB at most"):
             client.read_batch([["large"]] * 1025)
         assert client.read("small").values == [b"v"]
+
+
+def test_the_benchmark_checks_its_answers():
+    result = run(ROOT / "benchmarks/reads.py", "--sleeping", "--accounts", 1000, "--seconds", 0.05)
+    assert "fallback: every try refused" in result.stdout and "Python remote x1024" in result.stdout

@@ -54,7 +54,7 @@ class Refused(Error):
 
 
 class Refusal:
-    """What a batch has for a query that was refused. It is false, and to use it as a reading raises Refused."""
+    """What a batch has for a refused query. It is false, and to use it as a reading raises Refused."""
 
     __slots__ = ("reason", "age")
 
