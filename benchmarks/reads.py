@@ -61,7 +61,7 @@ def run_size(stack: ExitStack, folder: Path, accounts: int, options: argparse.Na
     def start(*program: object, cores: list[int], seconds: float, last: str = "") -> subprocess.Popen[str]:
         words = ["taskset", "-c", ",".join(map(str, cores)), *program, ",".join(servers), nodes[5]["table"],
                  folder / "plan", seconds, *last.split()]
-        child = stack.enter_context(subprocess.Popen(map(str, words), stdout=subprocess.PIPE, text=True))
+        child = stack.enter_context(subprocess.Popen([*map(str, words)], stdout=subprocess.PIPE, text=True))
         stack.callback(child.kill)
         return child
 

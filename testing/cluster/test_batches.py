@@ -1,8 +1,8 @@
 """Batches of reads in every language: remote, local, and local with a fall-back.
 
-Each language has a program, `batches MODE TABLE SERVERS FALLBACK_MS`, that answers lines. A line has a kind of
-call, and then a key, a number and its book for each query. "fields" and "lone" read the fields a and b, and
-"ranges" the tag. For each query it prints a number, its book and the values, or a reason, and a semicolon.
+Each language has a program, `batches MODE TABLE SERVERS FALLBACK_MS`, that answers lines. A line has a
+kind of call, and then a key, a number and its book for each query. "fields" and "lone" read the fields a and
+b, and "ranges" the tag. For each query it prints a number, its book and the values, or a reason, and a ";".
 """
 import bisect
 import random

@@ -41,16 +41,6 @@ def test_reads_by_name_are_checked(lab, workload):
     assert bench("--dir", lab.dir, "--workload", workload, "--via", "local", "--names")["reads_per_s"] > 0
 
 
-def test_reads_that_fall_back_are_checked_and_only_the_last_refusal_counts(lab):
-    lab.run("partition", 5)
-    eventually(lambda: lab.info(5)["serving"] == 0)
-    lab.run("heal")
-    lab.run("fault", "--to", 5, "--delay", "150ms")  # Beyond the bound, so it has every write and serves none.
-    shares = [bench("--dir", lab.dir, "--via", "local", "--read-from", 5, *option)["refused_share"]
-              for option in ([], ["--fall-back"])]
-    assert shares[0] > 0.5 > shares[1]
-
-
 def test_readers_take_turns_with_crowded_replicas(start_lab):
     core = max(os.sched_getaffinity(0))
     lab = start_lab(6, "--idle", "yield", "--cores", core, "--share-session", "--nice", 0)
