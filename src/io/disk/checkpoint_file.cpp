@@ -5,8 +5,7 @@
 namespace tidecast::disk {
 namespace {
 
-// Small, because a sync of the log can queue behind one such write.
-constexpr std::size_t kWriteBytes = 512 * 1024;
+constexpr std::uint64_t kMostReservedAhead = 64 << 20;
 
 // The label takes two blocks.
 constexpr std::uint64_t kCheckpointLabelBytes = 2 * wal::kBlock;
@@ -14,10 +13,16 @@ constexpr std::string_view kSequelMagic = "TIDECKP2";
 
 }  // namespace
 
-CheckpointWriter::CheckpointWriter(const wal::Entry& unfinished)
-    : file_(unfinished, wal::File::Mode::create), memory_(wal::aligned_memory(kWriteBytes)) {}
+CheckpointWriter::CheckpointWriter(const wal::Entry& unfinished, std::uint64_t expected_bytes)
+    : file_(unfinished, wal::File::Mode::create),
+      expected_bytes_(expected_bytes),
+      behind_(std::in_place, [this](std::uint64_t offset, Bytes bytes) {
+        file_.expect_whole(file_bytes_);
+        file_.write(kCheckpointLabelBytes + offset, bytes);
+      }) {}
 
 CheckpointWriter::~CheckpointWriter() {
+  behind_.reset();
   try {
     if (!published_ && !file_.is_removed()) file_.remove();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start removes it.
@@ -27,45 +32,34 @@ CheckpointWriter::~CheckpointWriter() {
 // A reservation that fails harms nothing, unlike a write. It ends a block beyond the writes, which would
 // otherwise restore the size of a file that was cut short.
 void CheckpointWriter::reserve(std::uint64_t stream_bytes) {
-  const std::uint64_t reserved = kCheckpointLabelBytes + round_up(stream_bytes, kWriteBytes) + wal::kBlock;
-  if (reserved <= file_bytes_) return;
-  const std::uint64_t written = kCheckpointLabelBytes + wal::whole_blocks(stream_bytes_ - buffered_);
+  if (stream_bytes <= reserved_bytes_ && file_bytes_ > 0) return;
+  const std::uint64_t ahead =
+      std::min(stream_bytes + std::min(stream_bytes / 8, kMostReservedAhead), expected_bytes_);
+  const std::uint64_t reserved = round_up(std::max(stream_bytes, ahead), WriteBehind::kPieceBytes);
+  const std::uint64_t size = kCheckpointLabelBytes + reserved + wal::kBlock;
+  const std::uint64_t written = kCheckpointLabelBytes + behind_->drain();
   const wal::CutCheck uncut(file_, file_bytes_, std::min(written, file_bytes_));
   try {
-    file_.allocate(file_bytes_, reserved - file_bytes_);
+    file_.allocate(file_bytes_, size - file_bytes_);
   } catch (const wal::Blocked&) {
     file_.resize(file_bytes_);
     uncut.confirm();
     throw;
   }
   uncut.confirm();
-  file_bytes_ = reserved;
+  file_bytes_ = size;
+  reserved_bytes_ = reserved;
 }
 
 void CheckpointWriter::append(Bytes bytes) {
   reserve(stream_bytes_ + bytes.size());
-  while (!bytes.empty()) {
-    const std::size_t size = std::min(bytes.size(), kWriteBytes - buffered_);
-    std::memcpy(memory_.data() + buffered_, bytes.data(), size);
-    bytes = bytes.subspan(size);
-    buffered_ += size;
-    stream_bytes_ += size;
-    if (buffered_ == kWriteBytes) flush();
-  }
-}
-
-void CheckpointWriter::flush() {
-  const std::size_t padded = wal::whole_blocks(buffered_);
-  std::memset(memory_.data() + buffered_, 0, padded - buffered_);
-  const std::uint64_t offset = kCheckpointLabelBytes + stream_bytes_ - buffered_;
-  file_.expect_whole(file_bytes_);
-  file_.write(offset, {memory_.data(), padded});
-  buffered_ = 0;
+  behind_->append(bytes);
+  stream_bytes_ += bytes.size();
 }
 
 void CheckpointWriter::finish() {
   reserve(stream_bytes_);
-  flush();
+  behind_->finish();
   const std::uint64_t written = kCheckpointLabelBytes + wal::whole_blocks(stream_bytes_);
   const wal::CutCheck uncut(file_, file_bytes_, written);
   file_.resize(written);

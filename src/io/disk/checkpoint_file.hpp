@@ -2,6 +2,7 @@
 #pragma once
 
 #include "disk/folder.hpp"
+#include "disk/write_behind.hpp"
 #include "log/point.hpp"
 #include "wal/retained.hpp"
 
@@ -57,7 +58,8 @@ struct CheckpointLabel {
 // Removes its file unless it was published.
 class CheckpointWriter {
  public:
-  explicit CheckpointWriter(const wal::Entry& unfinished);
+  // Each reservation waits for the disk, so within `expected_bytes` it reserves well ahead of the stream.
+  explicit CheckpointWriter(const wal::Entry& unfinished, std::uint64_t expected_bytes = 0);
   CheckpointWriter(const CheckpointWriter&) = delete;
   CheckpointWriter& operator=(const CheckpointWriter&) = delete;
   ~CheckpointWriter();
@@ -66,6 +68,8 @@ class CheckpointWriter {
   // wal::Blocked, and may be called again.
   void append(Bytes bytes);
   std::uint64_t stream_bytes() const { return stream_bytes_; }
+  // For the stream, and ahead of it.
+  std::uint64_t reserved_bytes() const { return reserved_bytes_; }
   // Ends the stream, and syncs it.
   void finish();
   // Makes it a whole checkpoint under its present name, and returns its path.
@@ -75,14 +79,14 @@ class CheckpointWriter {
 
  private:
   void reserve(std::uint64_t stream_bytes);
-  void flush();
 
   wal::File file_;
-  Mapping memory_;
-  std::size_t buffered_ = 0;
+  const std::uint64_t expected_bytes_;
   std::uint64_t stream_bytes_ = 0;
-  std::uint64_t file_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
+  std::uint64_t file_bytes_ = 0;  // It changes only while nothing is being written.
   bool published_ = false;
+  std::optional<WriteBehind> behind_;  // It ends before the file is removed.
 };
 
 void write_checkpoint_label(wal::File& file, const CheckpointLabel& label);

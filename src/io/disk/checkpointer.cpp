@@ -6,8 +6,6 @@ namespace tidecast::disk {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
-// Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
-constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
 constexpr std::uint64_t kLeastCarriedBytes = 8 << 20;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLeastHoldReported = 100ms;
@@ -28,6 +26,7 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       stream_bytes_(contents.checkpoint.stream_bytes),
       kept_bytes_(totals.table_bytes.load()),
       log_limit_(std::max(options.checkpoint_after / 2, wal::kLeastSegmentBytes)),
+      freer_(options.background_cores, failure),
       cycle_(options.voter, options.checkpoint_after),
       in_place_(contents.checkpoint),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -135,9 +134,10 @@ LogOrigin Checkpointer::install(CheckpointWriter& received, const log::Point& en
 }
 
 void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {
-  if (stream_bytes_ > 0)
-    unfreed_bytes_ += replaced_.emplace_back(folder_.checkpoint(), wal::File::Mode::update).size();
+  std::optional<wal::File> replaced;  // Held open, so that the rename over it frees nothing.
+  if (stream_bytes_ > 0) replaced.emplace(folder_.checkpoint(), wal::File::Mode::update);
   writer.publish(folder_.checkpoint(), label);
+  if (replaced) freer_.add(std::move(*replaced));
   in_place_ = label;
   stream_bytes_ = in_place_.stream_bytes = writer.stream_bytes();
   is_demanded_ = false;
@@ -164,7 +164,6 @@ void Checkpointer::run(const std::stop_token& stop) {
       if (Clock::now() < not_before_ || advance() != State::scanning) {
         const std::uint64_t logged = catalog_.summary().since_checkpoint;
         log_limit_.release(options_.checkpoint_after - std::min(options_.checkpoint_after, logged));
-        free_some();
         std::this_thread::sleep_for(kPollInterval);
         continue;
       }
@@ -189,23 +188,6 @@ Pace Checkpointer::make_pace() {
   const std::uint64_t half = std::max<std::uint64_t>(room / 2, wal::kLeastSegmentBytes);
   return {log_limit_, std::min(options_.checkpoint_after / 2, half), speed,
           static_cast<double>(half) / static_cast<double>(std::max(half, state_bytes()))};
-}
-
-void Checkpointer::free_some() {
-  while (true) {
-    if (freeing_) {
-      unfreed_bytes_ -= std::min({unfreed_bytes_.load(), freeing_->size(), wal::File::kShrinkBytes});
-      if (freeing_->shrink_if_removed()) return;
-    }
-    freeing_.reset();
-    const std::lock_guard lock(mutex_);
-    if (replaced_.empty()) {
-      unfreed_bytes_ = 0;
-      return;
-    }
-    freeing_ = std::move(replaced_.back());
-    replaced_.pop_back();
-  }
 }
 
 State Checkpointer::advance() {
@@ -242,7 +224,9 @@ State Checkpointer::advance() {
 void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
   has_carried_ = false;
   try {
-    on_own_file([&] { file_ = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint")); });
+    on_own_file([&] {
+      file_ = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint"), table_at_start_);
+    });
     const auto scope = cycle_.scope();
     snapshot::SnapshotWriter snapshot(feed_, scope.least_start, snapshot::kChunkBytes, scope.records,
                                       snapshot::Purpose::checkpoint);
@@ -288,27 +272,27 @@ std::uint64_t Checkpointer::most_carried_bytes() const {
 bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop) {
   using Step = snapshot::SnapshotWriter::Step;
   const std::uint64_t most_carried = most_carried_bytes();
+  const std::uint64_t freed = freer_.freed_bytes();
   const Sink sink = [&](Bytes bytes) {
     has_carried_ = snapshot.record_bytes() > 0;
     // Nothing slows the writes meanwhile, so on a disk that is about as fast as they are it would never end.
     if (snapshot.record_bytes() > most_carried) throw wal::Blocked("the disk is too slow for these writes");
+    // Freeing keeps ahead of writing, so a third checkpoint adds nothing to the space taken.
+    const std::uint64_t taken = std::max(file_->reserved_bytes(), file_->stream_bytes() + bytes.size());
+    freer_.hurry(freed + 2 * taken, freed + taken);
     on_own_file([&] { file_->append(bytes); });
-    unfinished_bytes_ = file_->stream_bytes();
+    unfinished_bytes_ = file_->reserved_bytes();
   };
-  for (std::uint64_t next_freeing = 0; is_under_way_ && !stop.stop_requested();) {
+  while (is_under_way_ && !stop.stop_requested()) {
     const std::uint64_t before = file_->stream_bytes();
     const Step step = snapshot.step(sink);
     has_scanned_ = snapshot.has_scanned();
     if (step == Step::done) return true;
     if (step == Step::waiting) {
-      // It may wait for a table, whose snapshot waits for that room.
-      if (before == 0) failure_.watch([&] { free_some(); });
       pace.wait_for_feed();
       continue;
     }
     pace.on_step(file_->stream_bytes() - before, stop);
-    for (; next_freeing < file_->stream_bytes(); next_freeing += kWrittenPerFreeingStep)
-      failure_.watch([&] { free_some(); });
   }
   return false;
 }

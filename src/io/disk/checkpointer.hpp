@@ -6,6 +6,7 @@
 #include "disk/checkpoint_cycle.hpp"
 #include "disk/contents.hpp"
 #include "disk/failure.hpp"
+#include "disk/freer.hpp"
 #include "disk/options.hpp"
 #include "disk/pace.hpp"
 #include "snapshot/writer.hpp"
@@ -97,8 +98,6 @@ class Checkpointer {
 
  private:
   void run(const std::stop_token& stop);
-  // One step of freeing replaced checkpoints.
-  void free_some();
   // Changes the cycle under mutex_, and shows the result to the node's thread.
   void change(const std::function<void()>& apply);
   // Asks the cycle, and does what it says unless that is a scan. Returns its state.
@@ -142,7 +141,6 @@ class Checkpointer {
   std::atomic<bool> is_stranded_{false};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> unfinished_bytes_{0};
-  std::atomic<std::uint64_t> unfreed_bytes_{0};   // Of replaced checkpoints.
   std::atomic<std::uint64_t> table_at_start_{0};  // Of the one under way.
   std::atomic<Position> logged_before_{};         // Where the log ended when the last of its own began.
   // The room that the log left when it last grew. It holds the state at the log's end, whatever the table has
@@ -164,6 +162,7 @@ class Checkpointer {
   std::atomic<int> rewinds_due_{0};  // Installs, truncations and remakes that are asked for and not done.
 
   LogLimit log_limit_;
+  Freer freer_;  // Of replaced checkpoints.
 
   std::mutex received_mutex_;
   std::unique_ptr<CheckpointWriter> received_;
@@ -173,10 +172,8 @@ class Checkpointer {
   std::mutex mutex_;  // Held while the checkpoint is replaced.
   CheckpointCycle cycle_;
   CheckpointLabel in_place_;
-  std::vector<wal::File> replaced_;  // Held open, so that the rename over them frees nothing.
 
   // Only for `thread_`.
-  std::optional<wal::File> freeing_;
   std::unique_ptr<CheckpointWriter> file_;
   CheckpointLabel label_;
   Position logged_at_start_;

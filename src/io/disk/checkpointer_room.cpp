@@ -25,7 +25,7 @@ std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
   const std::uint64_t covered = has_scanned_ ? table_at_start_ : unfinished_bytes_;
   const std::uint64_t wanted = table - std::min(table, covered) + kOverheadBytes;
   const std::uint64_t free = folder_.directory().free_bytes();
-  const auto room = static_cast<std::int64_t>(free + unfreed_bytes_ - wanted);
+  const auto room = static_cast<std::int64_t>(free + freer_.unfreed_bytes() - wanted);
   if (room >= 0) is_hopeless_ = false;
   return room - static_cast<std::int64_t>(most - table);
 }
@@ -33,12 +33,12 @@ std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
 void Checkpointer::hold_room() {
   const std::uint64_t wanted = totals_.table_bytes + kOverheadBytes;
   const std::uint64_t taken =
-      unfinished_bytes_ + unfreed_bytes_ + (is_receiving_ ? received_bytes_.load() : 0);
+      unfinished_bytes_ + freer_.unfreed_bytes() + (is_receiving_ ? received_bytes_.load() : 0);
   folder_.directory().held_room().aim_at(folder_.directory(), wanted - std::min(wanted, taken));
 }
 
 std::uint64_t Checkpointer::spare_room_bytes() const {
-  const std::uint64_t held = unfreed_bytes_ + unfinished_bytes_;
+  const std::uint64_t held = freer_.unfreed_bytes() + unfinished_bytes_;
   return held + folder_.directory().free_bytes();
 }
 
@@ -93,8 +93,8 @@ void Checkpointer::await_room(const std::function<void()>& work, const std::stop
 }
 
 void Checkpointer::expect_room_after(const CheckpointWriter& file, std::uint64_t table_bytes) const {
-  const std::uint64_t left =
-      folder_.directory().free_bytes() + unfreed_bytes_ + stream_bytes_ + catalog_.summary().file_bytes;
+  const std::uint64_t left = folder_.directory().free_bytes() + freer_.unfreed_bytes() + stream_bytes_ +
+                             catalog_.summary().file_bytes;
   const std::uint64_t carried = file.stream_bytes() - std::min(file.stream_bytes(), table_bytes);
   const std::uint64_t needed = table_bytes + kOverheadBytes + 2 * wal::kLeastSegmentBytes;
   if (left < needed && left + carried >= needed)

@@ -124,7 +124,7 @@ TEST_F(PauseTest, ItsCheckpointStaysSmallThoughWritesOutrunTheDisk) {
   set_hook([&](const Call& call) {
     if (call.kind != Call::Kind::write || call.size < 512 * 1024) return 0;
     largest = std::max(largest.load(), call.offset + call.size);
-    for (++writes; answered < writes && answered <= 40;) std::this_thread::yield();
+    for (writes += call.size / (512 * 1024); answered < writes && answered <= 40;) std::this_thread::yield();
     return 0;
   });
   voter.disk.pause();
