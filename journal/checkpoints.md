@@ -112,3 +112,26 @@ That also removes the code that frees in steps. It showed no gain. These are `di
 | Five voters on one disk, 500,000 writes/s, beside other work: acknowledgements | 9.7 and 18 | 9.8 and 45 |
 
 It might gain with a 12 GB table, where it was not run.
+
+## A checkpoint as fast as the disk
+
+On 30 million keys, a primary answered 1.91 million writes a second for 10 s but 1.23 over a minute, and waited for its checkpoint for 38% of that. The log may grow only as fast as the scan, and at these rates one scan follows another.
+So 3 million `trading` writes need a checkpoint of 720 MB/s, and a disk of twice that.
+
+One thread did everything in turn. In `disk_benchmark FOLDER 4000000 400 0`, on a Xeon, it computed for 27% of its time, which alone would give 1.5 GB/s. It waited for the disk for the rest:
+
+| Its calls | Share of their time | Change | After, on an EPYC, for 4.4 GB of checkpoints |
+|---|---|---|---|
+| Writes of 512 KiB | 43% | `WriteBehind` makes them on another thread, and joins up to four if the disk lags. | 2.2 to 2.7 s left the scanning thread. |
+| Two reads and a reservation for each write, which show that nobody has cut the file | 33% | It reserves an eighth of the stream ahead, up to 64 MiB, and never beyond the room that was held for it. | 2.7 to 3.4 s fell to under 0.4. |
+| Freeing the last checkpoint | 24% | `Freer` does that on another thread. The scan waits only if freeing falls behind writing. | 0.3 to 0.4 s left the scanning thread. |
+
+Flat out on the busy Xeon, the log then held 564 to 961 MB/s in six spans of 8 s, against 541 to 574 in three.
+
+**My wrong guess was that this thread had set the 1.23 million.** On the quiet EPYC the change gained nothing flat out: 242, 264 and 327 MB/s, against 168, 216 and 506, in turns. Plain `dd` showed why.
+That machine's disk takes 1.4 to 2.9 GB/s for a while, and then 540 to 570 MB/s. Half of that is 1.15 million writes a second, so the figure was the disk's floor. `PRIMARY_DISK` in `benchmarks/targets` now takes such a disk out of the measure.
+
+At a steady 400 MB/s, within the disk's burst, the two are alike: the slowest 1% of records waited 1.7 to 4.1 ms, against 2.0 to 3.3. At 300 MB/s, just after the flat-out runs, two of three new runs stalled, for 0.5 and 1.4 s, and none of the old.
+I take that for the same throttle, since it did not return in the three runs within the burst, but I did not prove it.
+
+On a disk that is the limit, only fewer checkpoints help. A larger `storage.checkpoint_after` gives that, for more room and a longer start.

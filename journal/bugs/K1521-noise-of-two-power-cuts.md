@@ -18,9 +18,11 @@ A start went on in a segment if no sector of its rest named the segment's tag, a
 
 A start goes on in a segment only if every sector of its rest is unwritten, and otherwise calls its tail torn. It zeroes a noisy block in the promise's next slot.
 
+A second tester found the rest of its kind: the noise stayed in a segment that was later reused, where a second cut could add to it. So a segment from before a start is read once when it is reused, and its noisy blocks are zeroed.
+
 ## Test
 
-`LastBatchTest.TheNoiseOfTwoPowerCutsIsNoDamage` and `VoteTest.TheNoiseOfTwoPowerCutsIsNoDamage`.
+`LastBatchTest.NoiseDoesNotOutliveTheReuseOfItsSegment`, `LastBatchTest.TheNoiseOfTwoPowerCutsIsNoDamage` and `VoteTest.TheNoiseOfTwoPowerCutsIsNoDamage`.
 
 ## Cost
 

@@ -149,6 +149,16 @@ TEST_F(LastBatchTest, TheNoiseOfTwoPowerCutsIsNoDamage) {
   EXPECT_EQ(Voter({.folder = folder}).end, before.position);
 }
 
+TEST_F(LastBatchTest, NoiseDoesNotOutliveTheReuseOfItsSegment) {
+  write_at(segment, kLast, noise(kBlock) + std::string(kBlock, '\0'));
+  const wal::Segment old = wal::survey(folder, 0).segments.back();
+  const Folder locked(folder, Folder::Access::write);
+  wal::recycle_spare(locked.directory(), 9, old, old.size);
+  const fs::path reused = wal::segment_path(folder, 9);
+  write_at(reused, kLast - kBlock, noise(kBlock));
+  EXPECT_FALSE(wal::SegmentReader(reused).is_damaged_at(kLast - kBlock));
+}
+
 TEST_F(LastBatchTest, DamageToAnyTwoOfItsSectorsIsFound) {
   for (std::size_t first = 0; first < kBlock; first += kSector) {
     for (const std::size_t second : {kBlock, kBlock + first, kSmallBatch - kSector}) {

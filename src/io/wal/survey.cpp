@@ -61,7 +61,8 @@ std::optional<Segment> read_start(SegmentReader& reader) {
                   .used = label.size,
                   .start = first->position,
                   .is_used_exact = false,
-                  .is_stamped = label.is_stamped != 0};
+                  .is_stamped = label.is_stamped != 0,
+                  .may_have_noise = true};
   if (const auto filled = first->size > 0 ? first : reader.header_at(first->next_offset()))
     segment.previous = filled->previous;
   return segment;

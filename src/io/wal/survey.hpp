@@ -20,6 +20,7 @@ struct Segment {
   bool is_used_exact = true;         // Otherwise `used` is only its size.
   bool is_tail_freed = false;        // The blocks beyond `used` take no room.
   bool is_stamped = true;            // Otherwise its bytes would look like damage if the file were reused.
+  bool may_have_noise = false;       // It is from before a start, so a power cut may have torn it.
 
   // All its blocks are known to be there.
   bool is_reserved() const { return is_used_exact && !is_tail_freed; }

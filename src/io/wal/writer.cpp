@@ -18,6 +18,21 @@ void reserve(File& file, std::uint64_t size) try { file.allocate(0, size); } cat
   throw;
 }
 
+// The noise of the next power cut would add up with it, and pass for damage.
+void clear_noise(File& file) {
+  const Mapping memory = aligned_memory(kMaxBatchBytes);
+  for (std::uint64_t offset = kBlock, end = file.size(); offset + kBlock <= end; offset += kMaxBatchBytes) {
+    const MutableBytes blocks(memory.data(), std::min(kMaxBatchBytes, (end - offset) / kBlock * kBlock));
+    file.read(offset, blocks);
+    for (std::size_t at = 0; at < blocks.size(); at += kBlock) {
+      const MutableBytes block = blocks.subspan(at, kBlock);
+      if (!StampedBlocks{offset + at, block}.has_noise()) continue;
+      std::ranges::fill(block, std::byte{});
+      file.write(offset + at, block);
+    }
+  }
+}
+
 Spare publish(File file, SegmentLabel label, std::uint64_t written) {
   label.salt = unpredictable<std::uint64_t>();
   label.is_stamped = 1;
@@ -43,6 +58,7 @@ Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment
   file.rename(kUnfinished, file.size());  // Or a crash could leave the new label under the old name.
   file.evict();
   if (!trimmed.is_reserved()) reserve(file, trimmed.size);
+  if (trimmed.may_have_noise) clear_noise(file);
   return publish(std::move(file), {.number = number, .size = trimmed.size, .grown_size = grown_size},
                  trimmed.used);
 }
