@@ -1,14 +1,14 @@
 # The first layers are the client and all that it uses. The server and the libraries share their objects.
 set(TIDECAST_LIBRARY_LAYERS src/base src/state/layouts src/state/table src/state/groups clients/cpp/client)
 
-# tidecast_layer(NAME [USES layer...] [LIBS library...])
+# tidecast_layer(NAME [USES layer...] [LIBS library...] [TEST_PARTS count])
 #
 # Builds the current folder as the library tidecast_NAME, its *_test.cpp files as NAME_test, and its
-# benchmark/main.cpp as NAME_benchmark.
+# benchmark/main.cpp as NAME_benchmark. Long tests run side by side, as NAME_part_1 and so on.
 # A layer sees only the headers of the layers that it USES, which must already be defined, so
 # dependencies run one way.
 function(tidecast_layer name)
-  cmake_parse_arguments(ARG "" "" "USES;LIBS" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_PARTS" "USES;LIBS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
@@ -33,7 +33,16 @@ function(tidecast_layer name)
   if(TIDECAST_TESTS AND tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE tidecast_${name} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(ARG_TEST_PARTS)
+      foreach(part RANGE 1 ${ARG_TEST_PARTS})
+        math(EXPR index "${part} - 1")
+        add_test(NAME ${name}_part_${part} COMMAND ${name}_test)
+        set_tests_properties(${name}_part_${part} PROPERTIES
+          ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_TEST_PARTS};GTEST_SHARD_INDEX=${index}")
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
   if(TIDECAST_TESTS AND EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/benchmark/main.cpp)
     add_executable(${name}_benchmark benchmark/main.cpp)

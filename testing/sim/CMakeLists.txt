@@ -1,7 +1,18 @@
-tidecast_layer(sim USES replication snapshot disk link fault)
+set(parts 8)
+tidecast_layer(sim USES replication snapshot disk link fault TEST_PARTS ${parts})
 
-# `sim` runs every scenario with seed 1.
+# The parts run every scenario with seed 1.
 if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)
+  # Each lists the coverage marks that it has missed. No mark may be in every list.
+  foreach(part RANGE 1 ${parts})
+    list(APPEND lists missed-marks-${part})
+    set_property(TEST sim_part_${part} APPEND PROPERTY ENVIRONMENT MISSED_MARKS=missed-marks-${part})
+    set_property(TEST sim_part_${part} PROPERTY FIXTURES_SETUP missed_marks)
+  endforeach()
+  add_test(NAME sim_marks
+    COMMAND sh -c "sort -o missed-marks \"$@\" && rm \"$@\" && ! uniq -c missed-marks | grep \"^ *$# \"" sh ${lists})
+  set_property(TEST sim_marks PROPERTY FIXTURES_REQUIRED missed_marks)
+
   foreach(seed RANGE 2 5)
     add_test(NAME sim_seed_${seed} COMMAND sim_test --gtest_filter=Directed.*:NewReplica.*:Deposed.*:SecondTable.*:Health.*:Founding.*:UnopenedEpochs.*:ReplacedVoters.*:StarvedPrimary.ABurst*)
     set_tests_properties(sim_seed_${seed} PROPERTIES ENVIRONMENT SEED=${seed})
@@ -12,15 +23,4 @@ if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)
   # Seeds 3 and 4 showed a cause of K39 that is fixed.
   add_test(NAME sim_k39_lossy COMMAND sim_test --gtest_filter=*SixThatKeepLosingFrames*)
   set_tests_properties(sim_k39_lossy PROPERTIES ENVIRONMENT SEED=3)
-endif()
-
-# Under a sanitizer `sim` takes many minutes on one core, and checks no marks, so it runs in parts.
-if(TIDECAST_TESTS AND TIDECAST_SANITIZE)
-  set(parts 8)
-  set_tests_properties(sim PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${parts};GTEST_SHARD_INDEX=0")
-  math(EXPR last "${parts} - 1")
-  foreach(part RANGE 1 ${last})
-    add_test(NAME sim_part_${part} COMMAND sim_test)
-    set_tests_properties(sim_part_${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${parts};GTEST_SHARD_INDEX=${part}")
-  endforeach()
 endif()

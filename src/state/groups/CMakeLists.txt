@@ -1,1 +1,1 @@
-tidecast_layer(groups USES base table)
+tidecast_layer(groups USES base table TEST_PARTS 4)

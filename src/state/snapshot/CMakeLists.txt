@@ -1,1 +1,1 @@
-tidecast_layer(snapshot USES base table log writes wal LIBS isal)
+tidecast_layer(snapshot USES base table log writes wal LIBS isal TEST_PARTS 4)
