@@ -58,7 +58,7 @@ class Translation {
     if (left > 0 && next_ != end_) at_ = put_bytes(at_, *next_++);
   }
 
-  static char* put_sequence_word(char* at, std::string_view word) {
+  [[gnu::always_inline]] static char* put_sequence_word(char* at, std::string_view word) {
     constexpr std::size_t kMostDigits = 16;
     const std::optional<Cursor> named = word.size() > kMostDigits ? parse_cursor(word) : std::nullopt;
     return named ? put_sequence(at, number_of(*named)) : put_numeric(put_number(at, 0), word);

@@ -116,7 +116,12 @@ class Word {
     std::memcpy(put_code(at, Code::long_bytes), &size, sizeof size);
     at += 1 + sizeof size;
   }
-  copy_short(to_bytes(bytes), reinterpret_cast<std::byte*>(at));
+  if (size - 4 < 4) {  // Many names.
+    std::memcpy(at, bytes.data(), 4);
+    std::memcpy(at + size - 4, bytes.data() + size - 4, 4);
+  } else {
+    copy_short(to_bytes(bytes), reinterpret_cast<std::byte*>(at));
+  }
   return at + size;
 }
 

@@ -10,6 +10,7 @@ namespace {
 using layouts::Field;
 using layouts::Layout;
 using writes::Verb;
+using writes::WriteEncoder;
 
 void check_not_reserved(std::string_view key) {
   if (key == layouts::kLayoutsKey) fail("only LAYOUT changes the key {}", layouts::kLayoutsKey);
@@ -23,26 +24,85 @@ void check_not_reserved(std::string_view key) {
   return field;
 }
 
+// These three make a clause's bytes where they belong.
+[[gnu::always_inline]] inline void add_whole(Verb verb, std::string_view key, const Layout& layout,
+                                             FieldRules::Values fields, WriteEncoder& encoder,
+                                             WriteTally& tally) {
+  encoder.add({.verb = verb, .key = key});
+  const std::size_t size = make_record(layout, fields, encoder.end());
+  tally.add_bytes(size);
+  encoder.extend(size);
+  if (verb == Verb::set_default && layout.required < layout.fields().size()) {
+    store_at<std::int64_t>(encoder.last() + offsetof(writes::ClauseHead, number),
+                           std::min<std::size_t>(size, layout.fields().back().least_end()));
+  }
+}
+
+[[gnu::always_inline]] inline void add_comparison(std::string_view key, const Layout& layout,
+                                                  const layouts::Given& given, WriteEncoder& encoder,
+                                                  WriteTally& tally) {
+  const Field& field = sized_field(layout, given.name);
+  encoder.add({.verb = Verb::equals, .key = key, .offset = field.offset});
+  std::size_t size = store(field, given.value, encoder.end());
+  // Only zeros follow a text's first.
+  if (field.type == layouts::Type::text && size > writes::kMaxEqualsBytes)
+    size = std::min(to_text({encoder.end(), size}).find('\0'), size - 1) + 1;
+  WriteTally::check_equals(size);
+  tally.add_bytes(size);
+  encoder.extend(size);
+}
+
+// Fields that follow each other in the record too are one patch.
+[[gnu::always_inline]] inline void add_patches(std::string_view key, const Layout& layout,
+                                               FieldRules::Values fields, WriteEncoder& encoder,
+                                               WriteTally& tally) {
+  std::bitset<Layout::kMostFields> is_given;
+  const Field* last = nullptr;
+  for (const auto& [name, value] : fields) {
+    const Field& field = sized_field(layout, name);
+    auto was_given = is_given[&field - layout.fields().data()];
+    if (was_given) fail("the field {} is given twice", field.name);
+    was_given = true;
+    if (!last || &field != last + 1) {
+      if (last) {
+        tally.add_clause();
+        tally.add_bytes(key.size());
+        ++tally.further_fields;
+      }
+      encoder.add({.verb = Verb::patch,
+                   .key = key,
+                   .offset = field.offset,
+                   .number = last ? writes::kFurtherField : 0});
+    }
+    const std::size_t size = store(field, value, encoder.end());
+    tally.add_bytes(size);
+    encoder.extend(size);
+    last = &field;
+  }
+}
+
 }  // namespace
 
-void FieldRules::attempt(auto rule) try {
+[[gnu::always_inline]] inline void FieldRules::attempt(auto rule) try {
   if (refusal_.empty()) rule();
 } catch (const Error& error) {
   refusal_ = with_code(error.what());
 }
 
-const Layout& FieldRules::active_layout(std::string_view key) const {
+[[gnu::always_inline]] inline const Layout& FieldRules::active_layout(std::string_view key) const {
   const Layout* const layout = layouts_->of_key(key);
-  if (!layout) {
-    check_not_reserved(key);
-    fail("the key {} has no layout, so it has no fields or integers: declare one, as in LAYOUT limit:? INT",
-         quote(key));
-  }
-  if (!layout->is_active) {
+  if (!layout || !layout->is_active) refuse_inactive(key);
+  return *layout;
+}
+
+void FieldRules::refuse_inactive(std::string_view key) const {
+  if (const Layout* const layout = layouts_->of_key(key)) {
     fail("the layout {} is pending: wait for its LAYOUT command, or send that again if it was cut short",
          quote(layout->pattern().text()));
   }
-  return *layout;
+  check_not_reserved(key);
+  fail("the key {} has no layout, so it has no fields or integers: declare one, as in LAYOUT limit:? INT",
+       quote(key));
 }
 
 void FieldRules::refuse_integer(std::string_view key, Word word) {
@@ -96,62 +156,13 @@ void FieldRules::check_lone_integer(std::string_view key) {
 
 writes::WriteEncoder FieldRules::add(Verb verb, std::string_view key, Values fields,
                                      writes::WriteEncoder encoder, WriteTally& tally) {
-  attempt([&] {
+  attempt([&]() __attribute__((always_inline)) {
     const Layout& layout = active_layout(key);
-    writes::Clause clause{.verb = verb, .key = key};
-    if (verb == Verb::patch) return add_patches(clause, layout, fields, encoder, tally);
-    verb == Verb::equals ? make_comparison(clause, layout, fields[0]) : make_whole(clause, layout, fields);
-    tally.add_bytes(clause.bytes.size());
-    encoder.add(clause);
+    if (verb == Verb::patch) return add_patches(key, layout, fields, encoder, tally);
+    if (verb == Verb::equals) return add_comparison(key, layout, fields[0], encoder, tally);
+    add_whole(verb, key, layout, fields, encoder, tally);
   });
   return encoder;
-}
-
-void FieldRules::make_whole(writes::Clause& clause, const Layout& layout, Values fields) {
-  clause.bytes = record_.make(layout, fields);
-  if (clause.verb == Verb::set_default && layout.required < layout.fields().size())
-    clause.number = std::min<std::int64_t>(std::ssize(clause.bytes), layout.fields().back().least_end());
-}
-
-void FieldRules::make_comparison(writes::Clause& clause, const Layout& layout, const layouts::Given& given) {
-  const Field& field = sized_field(layout, given.name);
-  clause.offset = field.offset;
-  clause.bytes = record_.set(field, given.value);
-  // Only zeros follow a text's first.
-  if (field.type == layouts::Type::text && field.size > writes::kMaxEqualsBytes)
-    clause.bytes = clause.bytes.substr(0, std::min(clause.bytes.find('\0'), clause.bytes.size()) + 1);
-  WriteTally::check_equals(clause.bytes.size());
-}
-
-// Fields that follow each other in the record too are one patch.
-void FieldRules::add_patches(writes::Clause patch, const Layout& layout, Values fields,
-                             writes::WriteEncoder& encoder, WriteTally& tally) {
-  const auto add_patch = [&] {
-    tally.add_bytes(patch.bytes.size());
-    encoder.add(patch);
-  };
-  std::bitset<Layout::kMostFields> is_given;
-  for (const auto& [name, value] : fields) {
-    const Field& field = sized_field(layout, name);
-    auto was_given = is_given[&field - layout.fields().data()];
-    if (was_given) fail("the field {} is given twice", field.name);
-    was_given = true;
-    const std::string_view bytes = record_.set(field, value);
-    if (!patch.bytes.empty() && patch.bytes.end() == bytes.begin()) {
-      patch.bytes = {patch.bytes.begin(), bytes.end()};
-      continue;
-    }
-    if (!patch.bytes.empty()) {
-      add_patch();
-      tally.add_clause();
-      tally.add_bytes(patch.key.size());
-      ++tally.further_fields;
-      patch.number = writes::kFurtherField;
-    }
-    patch.offset = field.offset;
-    patch.bytes = bytes;
-  }
-  add_patch();
 }
 
 }  // namespace tidecast::resp

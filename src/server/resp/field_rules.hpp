@@ -52,24 +52,21 @@ class FieldRules {
   }
   [[gnu::cold]] void refuse_amount(std::int64_t amount);
 
-  // For PUTFIELDS, DEFAULTFIELDS, PATCHFIELDS and EQUALS with a name. The
-  // tally has the clause and its key. The encoder is passed by value, so its caller's stays in registers.
+  // For PUTFIELDS, DEFAULTFIELDS, PATCHFIELDS and EQUALS with a name. The tally has the clause and its key.
+  // The encoder has room for a value beyond the limits. It is passed by value, so its caller's stays in
+  // registers.
   writes::WriteEncoder add(writes::Verb verb, std::string_view key, Values fields,
                            writes::WriteEncoder encoder, WriteTally& tally);
 
  private:
   void attempt(auto rule);
   const layouts::Layout& active_layout(std::string_view key) const;
+  [[noreturn, gnu::cold]] void refuse_inactive(std::string_view key) const;
   [[gnu::cold]] void refuse_integer(std::string_view key, Word word);
   [[gnu::cold]] void refuse_raw(std::string_view key, bool is_patch);
-  void make_whole(writes::Clause& clause, const layouts::Layout& layout, Values fields);
-  void make_comparison(writes::Clause& clause, const layouts::Layout& layout, const layouts::Given& given);
-  void add_patches(writes::Clause patch, const layouts::Layout& layout, Values fields,
-                   writes::WriteEncoder& encoder, WriteTally& tally);
 
   const layouts::Layouts* layouts_ = nullptr;
   std::string refusal_;
-  layouts::RecordMaker record_;
 };
 
 }  // namespace tidecast::resp

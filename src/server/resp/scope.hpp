@@ -38,7 +38,7 @@ struct Scope {
   }
   // Whoever can use a name can fence its holder, or make it repeat its writes. So a writer that is limited at
   // all has only the names granted, and those that no other user has.
-  void check_name(std::string_view name) const {
+  [[gnu::always_inline]] void check_name(std::string_view name) const {
     if ((!writable.empty() || !names.empty()) && !grants_one(names, name) && !is_passing_name(name, user))
       fail("NOPERM this user may not use the client name {}: grant it with name=PREFIX", quote(name));
   }

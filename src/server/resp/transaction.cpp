@@ -22,7 +22,11 @@ struct Bounds {
 void Transaction::queue_write(Words clauses, WriteBuilder& builder, const Scope& scope,
                               const layouts::Layouts& layouts) {
   if (has_reads()) reject_mixture();
+  const auto keep_name = [](Transaction* self) {
+    if (self->tally_.once) self->tally_.once = self->once_name_ = *self->tally_.once;
+  };
   try {
+    const std::unique_ptr<Transaction, decltype(keep_name)> even_after_an_error(this);
     builder.encode(clauses, tally_, scope, layouts);
   } catch (const WriteBuilder::Refused&) {  // NOLINT(bugprone-empty-catch): only the layouts at EXEC count.
   }

@@ -49,6 +49,7 @@ class Transaction {
   ByteQueue words_;  // Each is a 32-bit length, then its bytes. A range's key has its bounds after it.
   std::uint32_t checksum_ = 0;  // Of those, since a client may take any time to send EXEC.
   WriteBuilder::Tally tally_;
+  std::string once_name_;  // For the tally.
   std::vector<std::uint16_t> parts_;
   std::size_t keys_ = 0;
   std::vector<SequenceNumber> afters_;

@@ -42,9 +42,10 @@ constexpr std::size_t kMaxForgets = 16;
   check_key(clause.key);
   if (clause.verb == Verb::once) {
     if (tally.clauses > 0) fail("ERR ONCE must be the first clause of a write");
-    tally.once = writes::client_id(clause.key);
+    tally.once = clause.key;
   }
-  if (clause.verb == Verb::forget && tally.once == writes::client_id(clause.key)) {
+  if (clause.verb == Verb::forget && tally.once &&
+      writes::client_id(*tally.once) == writes::client_id(clause.key)) {
     fail(
         "ERR a write cannot FORGET its own ONCE client, or a resend could be applied twice: send FORGET "
         "alone");
@@ -72,9 +73,11 @@ constexpr std::size_t kMaxForgets = 16;
   return {once.start(), once.end()};
 }
 
-// Each clause may come with a load, and so may the one that is too many.
+// Each clause may come with a load, and so may the one that is too many. A record is made before it is
+// counted.
 constexpr std::size_t kMostEncoded = 2 * kMaxClauses + 1;
-constexpr std::size_t kRoomBytes = kMaxWriteBytes + kMostEncoded * writes::WriteEncoder::kMostFraming;
+constexpr std::size_t kRoomBytes =
+    kMaxWriteBytes + kMaxValueBytes + kMostEncoded * writes::WriteEncoder::kMostFraming;
 
 }  // namespace
 

@@ -42,7 +42,7 @@ std::string_view pattern_in(Words words) {
 
 }  // namespace
 
-[[gnu::flatten]] FieldId id_of_name(std::string_view name) {
+[[gnu::flatten]] FieldId id_of_other_name(std::string_view name) {
   return FieldId{XXH3_64bits(name.data(), name.size()) | 1};
 }
 

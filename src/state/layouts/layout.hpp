@@ -52,7 +52,16 @@ struct Field {
 
 // A name or an offset, hashed.
 enum class FieldId : std::uint64_t {};  // Zero is none.
-FieldId id_of_name(std::string_view name);
+FieldId id_of_other_name(std::string_view name);
+// Four to eight bytes are their own hash, once they are spread.
+[[gnu::always_inline]] inline FieldId id_of_name(std::string_view name) {
+  const std::size_t last = name.size() - 4;
+  if (last > 4) return id_of_other_name(name);
+  const std::byte* const start = to_bytes(name).data();
+  const std::uint64_t word = load<std::uint32_t>(start) | std::uint64_t{load<std::uint32_t>(start + last)}
+                                                              << 32;
+  return FieldId{(word + last * 0x94d049bb133111eb) * 0xbf58476d1ce4e5b9 | 1};
+}
 constexpr FieldId id_of_offset(std::uint32_t offset) { return FieldId{(offset + 1ULL) * 0x9e3779b97f4a7c15}; }
 
 class Layout {

@@ -46,6 +46,25 @@ Layout parse_line(std::string_view line) {
   return layout;
 }
 
+std::string_view prefix_from(const Layout& layout, std::size_t place) {
+  const std::string_view prefix = layout.pattern().prefix();
+  return prefix.substr(std::min(place, prefix.size()));
+}
+
+// Patterns often share their first part, as "risk:pos:?" and "risk:limit:?" do.
+std::size_t telling_place(std::span<const Layout> layouts) {
+  constexpr std::size_t kPlaces = 32;
+  std::array<std::size_t, kPlaces> tries{};  // For one key of each layout.
+  for (std::size_t place = 0; place < kPlaces; ++place) {
+    std::array<std::size_t, 256> counts{};
+    for (const Layout& layout : layouts) {
+      const std::string_view rest = prefix_from(layout, place);
+      tries[place] += rest.empty() ? layouts.size() : ++counts[static_cast<unsigned char>(rest[0])];
+    }
+  }
+  return std::ranges::min_element(tries) - tries.begin();
+}
+
 }  // namespace
 
 Layouts::Layouts(std::optional<std::string_view> entry) {
@@ -62,14 +81,15 @@ Layouts Layouts::of(std::vector<Layout> layouts) {
   if (layouts.size() > kMostLayouts) fail("a cluster may have {} layouts at most", kMostLayouts);
   Layouts made;
   std::string lines;
-  for (std::size_t place = 0; place < layouts.size(); ++place) {
-    const Layout& layout = layouts[place];
+  for (const Layout& layout : layouts) {
     lines += fmt::format("{} {} {} {}\n", layout.is_active ? kActive : kPending, layout.since,
                          layout.required, fmt::join(layout.words(), " "));
-    const std::string_view prefix = layout.pattern().prefix();
-    for (std::size_t byte = 0; byte < made.starting_with_.size(); ++byte)
-      if (prefix.empty() || static_cast<unsigned char>(prefix[0]) == byte)
-        made.starting_with_[byte].push_back(place);
+  }
+  made.telling_ = telling_place(layouts);
+  for (std::size_t place = 0; place < layouts.size(); ++place) {
+    const std::string_view rest = prefix_from(layouts[place], made.telling_);
+    for (std::size_t byte = 0; byte < made.by_byte_.size(); ++byte)
+      if (rest.empty() || static_cast<unsigned char>(rest[0]) == byte) made.by_byte_[byte].push_back(place);
   }
   made.entry_ = version_text(lines) + lines;
   if (made.entry_.size() > kMaxValueBytes)

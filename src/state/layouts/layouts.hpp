@@ -37,7 +37,8 @@ class Layouts {
 
   // The layout of that key, whether pending or active, or null.
   [[gnu::always_inline]] const Layout* of_key(std::string_view key) const {
-    for (const std::uint8_t place : starting_with_[key.empty() ? 0 : static_cast<unsigned char>(key[0])])
+    const auto byte = static_cast<unsigned char>(key.size() > telling_ ? key[telling_] : 0);
+    for (const std::uint8_t place : by_byte_[byte])
       if (layouts_[place].pattern().matches(key)) return &layouts_[place];
     return nullptr;
   }
@@ -54,8 +55,8 @@ class Layouts {
   static Layouts of(std::vector<Layout> layouts);
 
   std::vector<Layout> layouts_;
-  std::vector<Places> starting_with_ =
-      std::vector<Places>(256);  // For each first byte, those that may match.
+  std::size_t telling_ = 0;  // The place in a key whose byte leaves the fewest layouts to try.
+  std::vector<Places> by_byte_ = std::vector<Places>(256);  // For each such byte, those that may match.
   std::string entry_;
   Version version_ = Version::none;
 };

@@ -29,24 +29,22 @@ std::string why_unfit(const Field& field, std::string_view range) {
 
 }  // namespace
 
-const Field& field_of(const Layout& layout, std::string_view word) {
-  const Field* field = layout.find(id_of_name(word));
-  if (!field) field = layout.find(word);
+const Field& field_of_any(const Layout& layout, std::string_view word) {
+  const Field* const field = layout.find(word);
   if (!field) fail("the layout {:?} has no field {:?}", layout.pattern().text(), start_of(word));
   return *field;
 }
 
-std::string_view RecordMaker::set_any(const Field& field, binary::Word value) {
+std::size_t store_any(const Field& field, binary::Word value, std::byte* to) {
   binary::Word::Digits digits;
   const std::string_view word = value.text(digits);
-  char* const to = room_.get() + field.offset;
   if (field.type == Type::integer) {
     const std::optional<std::int64_t> number = parse_whole<std::int64_t>(word);
     if (!number || !is_integer(*number))
       fail("the field {} takes a whole number less than 2^53 from zero, not {:?}", field.name,
            start_of(word));
     std::memcpy(to, &*number, sizeof *number);
-    return {to, field.size};
+    return field.size;
   }
   if (field.type == Type::text && !is_text(word))
     fail("the field {} takes UTF-8 text with no zero byte", field.name);
@@ -56,29 +54,29 @@ std::string_view RecordMaker::set_any(const Field& field, binary::Word value) {
          field.type == Type::text ? "at most" : "exactly", size, word.size());
   }
   if (field.offset + size > kMaxValueBytes) fail("a record may have {} bytes at most", kMaxValueBytes);
-  word.copy(to, word.size());
+  std::copy_n(to_bytes(word).data(), word.size(), to);
   std::memset(to + word.size(), 0, size - word.size());
-  return {to, size};
+  return size;
 }
 
-std::string_view RecordMaker::make(const Layout& layout, std::span<const Given> values) {
+std::size_t make_record(const Layout& layout, std::span<const Given> values, std::byte* room) {
   const std::span<const Field> fields = layout.fields();
   std::bitset<Layout::kMostFields> is_given;
   std::size_t count = layout.required;
-  const char* end = room_.get();
+  std::size_t end = 0;
   for (const auto& [name, value] : values) {
     const Field& field = field_of(layout, name);
     const std::size_t index = &field - fields.data();
     if (is_given[index]) fail("the field {} is given twice", field.name);
     is_given[index] = true;
     count = std::max(count, index + 1);
-    end = std::max(end, set(field, value).end());
+    end = std::max(end, field.offset + store(field, value, room + field.offset));
   }
   for (std::size_t index = 0; count != values.size(); ++index) {
     if (!is_given[index])
       fail("a record of the layout {:?} needs its field {}", layout.pattern().text(), fields[index].name);
   }
-  return {room_.get(), end};
+  return end;
 }
 
 bool cuts_an_integer(const Layout& layout, std::uint32_t offset, std::size_t size) {

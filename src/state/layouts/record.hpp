@@ -12,38 +12,48 @@
 namespace tidecast::layouts {
 
 // The field that a name or an exact offset stands for.
-const Field& field_of(const Layout& layout, std::string_view word);
+const Field& field_of_any(const Layout& layout, std::string_view word);
+[[gnu::always_inline]] inline const Field& field_of(const Layout& layout, std::string_view word) {
+  const Field* const named = layout.find(id_of_name(word));
+  return named ? *named : field_of_any(layout, word);
+}
 
 struct Given {
   std::string_view name;
   binary::Word value;
 };
 
-// Room for one record. Each result is valid until a later call sets the same bytes.
+// Both write the field's stored bytes at `to`, and return how many those are. The first is the slow part.
+std::size_t store_any(const Field& field, binary::Word value, std::byte* to);
+[[gnu::always_inline]] inline std::size_t store(const Field& field, binary::Word value, std::byte* to) {
+  if (value.is_number() && field.type == Type::integer && is_integer(value.number())) {
+    store_at(to, value.number());
+    return sizeof(std::int64_t);
+  }
+  const std::size_t size = value.bytes().size();
+  if (value.is_number() || field.type != Type::bytes ||
+      (field.takes_rest() ? field.offset + size > kMaxValueBytes : size != field.size))
+    return store_any(field, value, to);
+  copy_short(to_bytes(value.bytes()), to);
+  return size;
+}
+
+// Writes the record that has these values, which come in any order, and returns its size. They must give
+// every required field, and every field before the last that they give. `room` has kMaxValueBytes.
+std::size_t make_record(const Layout& layout, std::span<const Given> values, std::byte* room);
+
+// The same with a room of its own. Each result is valid until the next call.
 class RecordMaker {
  public:
-  // Returns the field's stored bytes, which lie at its offset in the room.
-  [[gnu::always_inline]] std::string_view set(const Field& field, binary::Word word) {
-    char* const to = room_.get() + field.offset;
-    if (const std::int64_t number = word.number();
-        word.is_number() && field.type == Type::integer && is_integer(number)) {
-      std::memcpy(to, &number, sizeof number);
-    } else if (!word.is_number() && field.type == Type::bytes && word.bytes().size() == field.size) {
-      copy_short(to_bytes(word.bytes()), reinterpret_cast<std::byte*>(to));
-    } else {
-      return set_any(field, word);
-    }
-    return {to, field.size};
+  std::string_view set(const Field& field, binary::Word value) {
+    return to_text({room_.get(), store(field, value, room_.get())});
+  }
+  std::string_view make(const Layout& layout, std::span<const Given> values) {
+    return to_text({room_.get(), make_record(layout, values, room_.get())});
   }
 
-  // The record that has these values, which come in any order. They must give every required field, and every
-  // field before the last that they give.
-  std::string_view make(const Layout& layout, std::span<const Given> values);
-
  private:
-  std::string_view set_any(const Field& field, binary::Word value);
-
-  std::unique_ptr<char[]> room_ = std::make_unique_for_overwrite<char[]>(kMaxValueBytes);
+  std::unique_ptr<std::byte[]> room_ = std::make_unique_for_overwrite<std::byte[]>(kMaxValueBytes);
 };
 
 // Whether those bytes of a record hold part of an integer, but not all of it.

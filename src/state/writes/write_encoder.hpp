@@ -31,6 +31,13 @@ class WriteEncoder {
 
   // The clause that was added last.
   std::byte* last() const { return last_; }
+  // Bytes may be put there, and then added to that clause's.
+  std::byte* end() const { return end_; }
+  [[gnu::always_inline]] void extend(std::size_t size) {
+    std::byte* const field = last_ + offsetof(ClauseHead, bytes_size);
+    store_at<std::uint32_t>(field, load<std::uint32_t>(field) + size);
+    end_ += size;
+  }
 
   // A ONCE write gets that hash, or else the hash of its other clauses as they lie here.
   [[gnu::always_inline]] Bytes finish(std::optional<std::uint64_t> hash = {}) {
