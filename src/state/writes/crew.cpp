@@ -12,11 +12,14 @@ namespace {
 // it is one of two.
 double first_weight(std::size_t threads) { return threads <= 2 ? 0.3 : 0; }
 
+bool spares_closer(std::size_t threads) { return threads >= std::size_t(atoi(getenv("CLOSER") ?: "4")); }
+
 }  // namespace
 
 Crew::Crew(table::Table& table, Settings settings)
     : table_(table),
-      shares_(table.view(), std::max<std::size_t>(settings.threads, 1), first_weight(settings.threads)),
+      has_closer_(spares_closer(settings.threads)),
+      shares_(table.view(), std::max<std::size_t>(settings.threads, 1) - has_closer_, first_weight(settings.threads)),
       least_slots_(settings.least_slots),
       first_(shares_.slots(0).end == 0 ? 1 : 0) {}
 
@@ -125,39 +128,55 @@ bool Crew::has_changed() {
   return true;
 }
 
-std::span<const Finding> Crew::findings(std::size_t slots) {
+void Crew::fetch_findings() {
   for (const auto& shard : shards()) {
-    const std::span findings = shard->report.findings;
+    if (shard->report.found.load(std::memory_order_acquire) != routed_ + 1) continue;
+    const std::span findings = shard->report.findings[routed_ % 2];
     prefetch_lines(findings.data(), findings.size_bytes());
   }
-  if (findings_.size() < slots) {
-    findings_.resize(slots);
-    routes_.resize(slots);
-  }
-  for (std::size_t share = first_; share < threads(); ++share) {
-    const std::span findings = shards_[share]->report.findings;
-    for (Route route{static_cast<Draft::Index>(share), 0}; const Finding& finding : findings) {
-      findings_[finding.slot] = finding;
-      routes_[finding.slot] = route;
-      ++route.slot;
-    }
-    prefetch_lines<Intent::write>(orders_[routed_ % 2][share].data(), findings.size() * sizeof(Order));
-  }
-  return findings_;
 }
 
-bool Crew::route(const Evaluator& evaluator) {
+std::span<const Finding> Crew::findings(std::size_t slots) {
+  const std::size_t side = routed_ % 2;
+  for (const auto& shard : shards()) {
+    const std::span findings = shard->report.findings[side];
+    prefetch_lines(findings.data(), findings.size_bytes());
+  }
+  if (findings_[side].size() < slots) findings_[side].resize(slots);
+  if (routes_.size() < slots) routes_.resize(slots);
+  Finding* const all = findings_[side].data();
+  const Finding* const before = findings_[1 - side].data();
+  Route* const routes = routes_.data();
+  for (std::size_t share = first_; share < threads(); ++share) {
+    const std::span findings = shards_[share]->report.findings[side];
+    for (Route route{static_cast<Draft::Index>(share), 0}; const Finding& finding : findings) {
+      all[finding.slot] = finding;
+      if (finding.left_by != Draft::kNone) all[finding.slot].word = before[finding.left_by].word;
+      routes[finding.slot] = route;
+      ++route.slot;
+    }
+    prefetch_lines<Intent::write>(orders_[side][share].data(), findings.size() * sizeof(Order));
+  }
+  return findings_[side];
+}
+
+bool Crew::route(const Evaluator& evaluator, std::span<const Draft::Slot> slots) {
   if (evaluator.most_growth() > room_) return false;
   room_ -= evaluator.most_growth();
   for (std::size_t share = first_; share < threads(); ++share) {
     std::vector<Order>& orders = orders_[routed_ % 2][share];
     if (orders.size() < evaluator.changes().size()) orders.resize(evaluator.changes().size());
     ends_[share] = orders.data();
-    __builtin_prefetch(&shards_[share]->report);
+    prefetch_lines(&shards_[share]->report, sizeof(Shard::Report));
   }
+  Finding* const findings = findings_[routed_ % 2].data();
   evaluator.for_each_order(evaluator.changes(), [&, routes = routes_.data()](const Order& order) {
     const Route route = routes[order.slot];
     std::construct_at(ends_[route.shard]++, order.by, order.bytes, route.slot, order.is_replaced);
+    // Which orders are of one word cannot be predicted, and the others' bytes are in another core's cache.
+    std::int64_t& word = findings[order.slot].word;
+    const std::array<const std::byte*, 2> sources{bytes_of(word).data(), order.bytes};
+    word = load<std::int64_t>(sources[slots[order.slot].size == sizeof word]);
   });
   ++routed_;
   return true;

@@ -25,7 +25,9 @@ class Crew {
 
   Crew(table::Table& table, Settings settings);
 
+  // Those that have a share, and the first. A closer's thread comes after them.
   std::size_t threads() const { return shares_.count(); }
+  bool has_closer() const { return has_closer_; }
   // For each of the other threads. False if it has nothing to do yet.
   bool work(std::size_t thread, std::size_t most_steps);
 
@@ -57,9 +59,11 @@ class Crew {
   bool has_changed();
   // It does a shard's work itself if no other thread is doing it.
   void await_changes();
+  // Optional, some time before findings().
+  void fetch_findings();
   std::span<const Finding> findings(std::size_t slots);
   // False if the puts need more room than the table was shared out with.
-  [[nodiscard]] bool route(const Evaluator& evaluator);
+  [[nodiscard]] bool route(const Evaluator& evaluator, std::span<const Draft::Slot> slots);
   void order(std::span<const Sum> sums, Sequence applied);
 
   // What the other threads have added to the first store's, as of the last batch that is changed.
@@ -82,6 +86,7 @@ class Crew {
 
   // These change only while the table is gathered.
   table::Table& table_;
+  const bool has_closer_;
   const table::Shares shares_;
   const std::size_t least_slots_;
   const std::size_t first_;  // The first share that is not empty.
@@ -96,7 +101,8 @@ class Crew {
   std::uint64_t announced_ = 0, routed_ = 0, ordered_ = 0, changed_ = 0;
   table::Totals totals_;
   std::size_t undo_bytes_ = 0;
-  std::vector<Finding> findings_;
+  // By the batch. Once that is routed, the finding of each whole word has what the batch leaves there.
+  std::array<std::vector<Finding>, 2> findings_;
   std::vector<Route> routes_;                                                   // For each slot.
   std::array<std::array<std::vector<Order>, table::Shares::kMost>, 2> orders_;  // By the batch.
   std::array<Order*, table::Shares::kMost> ends_{};

@@ -26,7 +26,7 @@ bool Shard::step() {
   if (is_stuck_) return false;
   if (is_changing_) {
     is_stuck_ = !change_rest();
-  } else if (begun_ == found_ && (fetched_ > begun_ || notice(begun_))) {
+  } else if (begun_ == found_ && begun_ <= changed_ + 1 && (fetched_ > begun_ || notice(begun_))) {
     is_stuck_ = !look_early();
   } else if (changed_ < found_ && has_orders()) {
     take_orders();
@@ -56,7 +56,7 @@ bool Shard::look_early() {
   }
   if (fetched_ > picked_) pick();
   Lot& next = lot(begun_++);
-  const bool is_found = next.keys.look(0, next.early);
+  const bool is_found = next.keys.look(0, next.early) && (next.early < next.count || look_late());
   fetch_slots();
   return is_found;
 }
@@ -84,21 +84,27 @@ void Shard::pick() {
   if (next.slots.size() < count) next.slots.resize(count);
   const std::span slots = std::span(next.slots).first(count);
   const std::span findings = next.keys.make_room(count);
-  const auto before = static_cast<std::uint8_t>(picked_ - 1);
+  const Lot* const before = changed_ < picked_ ? &lot(picked_ - 1) : nullptr;
+  SlotChains& changing = next.changing;
+  changing.newest.fill(Draft::kNone);
+  if (changing.older.size() < count) changing.older.resize(count);
   std::size_t early = 0, late = count;
   for (const Draft::Index index : std::span(own, count)) {
     const Draft::Slot& slot = all.slots[index];
     __builtin_prefetch(all.bytes.data() + slot.key);
     __builtin_prefetch(all.bytes.data() + slot.key + slot.key_size +
                        std::min<std::size_t>(slot.size, table::kMostUsualBytes) + table::kBlock);
-    const bool is_late = named_in_[slot.hash % named_in_.size()] == before;
+    const Draft::Index left_by = before ? find_change_before(slot, all.bytes.data(), *before) : Draft::kNone;
+    const bool is_late = left_by == kLate;
     late -= is_late;
     const std::size_t to = is_late ? late : early;
     early += !is_late;
     slots[to] = slot;
     findings[to].slot = index;
+    findings[to].left_by = is_late ? Draft::kNone : left_by;
+    if (!slot.is_read_only) changing.older[to] = std::exchange(changing.newest[changing.bucket(slot)], to);
   }
-  for (const Draft::Slot& slot : slots) named_in_[slot.hash % named_in_.size()] = before + 1;
+  next.bytes = all.bytes.data();
   next.early = early;
   next.late_keys = 0;
   for (const Draft::Slot& slot : slots.subspan(early)) next.late_keys |= bit_of(slot);
@@ -106,6 +112,31 @@ void Shard::pick() {
   next.keys.begin({slots, all.bytes, all.compactions, 0, all.layouts});
   lookahead_.aim_at(slots, all.bytes.data());
   ++picked_;
+}
+
+// kNone if the batch before leaves all that `slot` finds as it is. Otherwise that batch's one slot which has
+// just the same word, or else kLate.
+Draft::Index Shard::find_change_before(const Draft::Slot& slot, const std::byte* bytes, const Lot& before) const {
+  constexpr std::size_t kMostLinks = 16, kWord = sizeof(std::int64_t);
+  using Need = Draft::Need;
+  Draft::Index found = Draft::kNone;
+  std::size_t links = 0;
+  for (Draft::Index at = before.changing.newest[before.changing.bucket(slot)]; at != Draft::kNone;
+       at = before.changing.older[at]) {
+    const Draft::Slot& other = before.slots[at];
+    if (++links > kMostLinks) return kLate;
+    if (other.hash != slot.hash) continue;
+    if (other.need != Need::word || slot.need != Need::word) return kLate;
+    // Only a patch has a slot of another size, and it needs no more than the size of the value.
+    if (slot.size != kWord || slot.offset + kWord <= other.offset ||
+        std::uint64_t{other.offset} + other.size <= slot.offset)
+      continue;
+    if (found != Draft::kNone || other.offset != slot.offset || other.size != kWord ||
+        to_text({bytes + slot.key, slot.key_size}) != to_text({before.bytes + other.key, other.key_size}))
+      return kLate;
+    found = before.keys.findings()[at].slot;
+  }
+  return found;
 }
 
 void Shard::take_orders() {
@@ -138,7 +169,7 @@ bool Shard::change(std::size_t end) {
 bool Shard::look_late() {
   Lot& next = lot(found_);
   if (!next.keys.look(next.early, next.count)) return false;
-  report.findings = next.keys.findings();
+  report.findings[found_ % 2] = next.keys.findings();
   report.found.store(++found_, std::memory_order_release);
   return true;
 }

@@ -14,8 +14,9 @@ using Notices = std::array<Notice, 8>;
 // Reads and changes the keys of one share of the table for the sequencer, batch after batch.
 //
 // The sequencer evaluates one batch while the shards change the one before and read the one after. So a shard
-// reads early all slots whose keys the batch before does not name. Given that batch's orders, it makes those
-// for the other keys first, reads these late slots, and reports. Only then does it make the other changes.
+// reads a slot early unless the batch before may change what it finds. If that is just one word, the sequencer
+// knows what the batch leaves there. Any other such slot is late: given that batch's orders, the shard makes
+// those for the late slots' keys first, reads the slots, and only then reports.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): each thread's members have their own lines.
 class Shard {
  public:
@@ -26,13 +27,15 @@ class Shard {
     std::span<const Sum> sums;  // Some of their bytes.
     Sequence applied;
   };
-  // To the sequencer, in one line.
+  // To the sequencer, with a line for each stage. Both counts are the first batch that has not passed it, or
+  // else kStuck.
   struct alignas(2 * kCacheLine) Report {
     // It has met damage, or what needs the whole table.
     static constexpr std::uint64_t kStuck = UINT64_MAX;
 
-    std::atomic<std::uint64_t> found{0}, changed{0};  // The first batch that is not, or else kStuck.
-    std::span<const Finding> findings;
+    std::atomic<std::uint64_t> found{0};
+    std::array<std::span<const Finding>, 2> findings;  // By the batch.
+    alignas(kCacheLine) std::atomic<std::uint64_t> changed{0};
     // These are its store's.
     std::uint64_t hash = 0, used = 0, keys = 0;
     std::size_t undo_bytes = 0;
@@ -51,12 +54,23 @@ class Shard {
   Report report;
 
  private:
+  static constexpr Draft::Index kLate = Draft::kNone - 1;
+
+  // Slots by their keys' hashes.
+  struct SlotChains {
+    std::array<Draft::Index, 256> newest;
+    std::vector<Draft::Index> older;
+
+    Draft::Index bucket(const Draft::Slot& slot) const { return slot.hash % newest.size(); }
+  };
   // Its part of a batch.
   struct Lot {
     UserKeys keys;
     std::vector<Draft::Slot> slots;
-    std::size_t early = 0, count = 0;  // The batch before names none of the first `early` slots' keys.
+    const std::byte* bytes = nullptr;  // Its draft's.
+    std::size_t early = 0, count = 0;  // The early slots come first.
     std::uint64_t late_keys = 0;       // The bit_of() each other slot.
+    SlotChains changing;               // Those that are not only read.
   };
 
   const Notice* notice(std::uint64_t batch) const;
@@ -64,6 +78,7 @@ class Shard {
   Lot& lot(std::uint64_t batch) { return lots_[batch % lots_.size()]; }
   void fetch_slots();
   void pick();
+  Draft::Index find_change_before(const Draft::Slot& slot, const std::byte* bytes, const Lot& before) const;
   bool look_early();
   void take_orders();
   bool change(std::size_t end);
@@ -84,7 +99,6 @@ class Shard {
   std::vector<Order> changes_;  // which are these, with the urgent ones first.
   std::size_t urgent_ = 0, made_ = 0;
   bool is_stuck_ = false;
-  std::array<std::uint8_t, 4096> named_in_{};  // By a key's hash: the low bits of the last batch that had it.
   std::vector<Draft::Index> own_;
 };
 
