@@ -99,7 +99,8 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
     for (NodeId node = 0; node < scenario.nodes; node++) scenario.doubled[node] = dice.chance(0.5);
   }
   if (scenario.sequencers.threads > 0)
-    scenario.sequencers = {.threads = 1 + dice.below(4), .least_slots = dice.below(2)};
+    scenario.sequencers = {.threads = std::array{1U, 2U, 3U, 6U}[dice.below(4)],
+                           .least_slots = dice.below(2)};
   if (dice.chance(0.5)) scenario.most_appliers = 4;
   if (scenario.sequencers.threads > 1) scenario.shard_steps = dice.between(1, 3);
   return scenario;

@@ -47,9 +47,10 @@ bool Closer::fetch_next() {
   if (fetched_ > closed || next.expected.load(std::memory_order_acquire) != closed + 1) return false;
   fetched_ = closed + 1;
   const Draft::View& draft = next.requests->draft;
-  for (const Bytes part : {next.requests->bytes, std::as_bytes(draft.slots), std::as_bytes(draft.writes),
-                           std::as_bytes(draft.steps), Bytes(draft.bytes.first(draft.items_end)),
-                           Bytes(draft.bytes.subspan(draft.rest_start))})
+  for (const Bytes part :
+       {next.requests->bytes.first(draft.head_size), std::as_bytes(draft.slots), std::as_bytes(draft.writes),
+        std::as_bytes(draft.steps), Bytes(draft.bytes.first(draft.items_end)),
+        Bytes(draft.bytes.subspan(draft.rest_start))})
     prefetch_lines(part.data(), std::min(part.size(), kMostBytes));
   return true;
 }

@@ -16,8 +16,8 @@ struct alignas(2 * kCacheLine) Result {
   }
 };
 
-// Closes the sequencer's runs on a thread of its own, in order, and posts their results. That takes every byte
-// of a batch, of which the sequencer's thread needs few.
+// Closes the sequencer's runs on a thread of its own, in order, and posts their results. That takes every
+// byte of a batch, of which the sequencer's thread needs few.
 //
 // Invariant: no run is closed after one that was damaged.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): each thread's members have their own lines.

@@ -12,14 +12,16 @@ namespace {
 // it is one of two.
 double first_weight(std::size_t threads) { return threads <= 2 ? 0.3 : 0; }
 
-bool spares_closer(std::size_t threads) { return threads >= std::size_t(atoi(getenv("CLOSER") ?: "4")); }
+// With fewer threads the shards are the limit, so one more shard gains more than a closer.
+constexpr std::size_t kFewestWithCloser = 6;
 
 }  // namespace
 
 Crew::Crew(table::Table& table, Settings settings)
     : table_(table),
-      has_closer_(spares_closer(settings.threads)),
-      shares_(table.view(), std::max<std::size_t>(settings.threads, 1) - has_closer_, first_weight(settings.threads)),
+      has_closer_(settings.threads >= kFewestWithCloser),
+      shares_(table.view(), std::max<std::size_t>(settings.threads, 1) - has_closer_,
+              first_weight(settings.threads)),
       least_slots_(settings.least_slots),
       first_(shares_.slots(0).end == 0 ? 1 : 0) {}
 

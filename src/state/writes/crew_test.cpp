@@ -46,6 +46,12 @@ class Node {
     }
   }
 
+  std::size_t popped() const { return popped_; }
+  bool has_outcomes_of_later_batches() const {
+    return std::any_of(batches_.begin() + static_cast<std::ptrdiff_t>(popped_),
+                       batches_.begin() + static_cast<std::ptrdiff_t>(pushed_),
+                       [](const Batch& batch) { return !batch.outcomes.empty(); });
+  }
   bool is_done() const { return published_ == batches_.size() || testing::Test::HasFailure(); }
   // One of the things that may happen next.
   void step() {
@@ -82,6 +88,7 @@ class Node {
   table::Table table;
   SequencerQueue queue;
   std::atomic<std::size_t> shards_steps{0};
+  std::function<void(const Draft::View&)> on_drafted;
 
  private:
   struct Batch {
@@ -98,6 +105,7 @@ class Node {
   }
   void push(Batch& batch) {
     batch.draft.make(table, batch.requests);
+    if (on_drafted) on_drafted(batch.draft.view());
     batch.outcomes.clear();
     queue.push({batch.requests, batch.draft}, batch.outcomes);
   }
@@ -129,7 +137,7 @@ class Node {
 class Crews : public testing::TestWithParam<std::size_t> {
  protected:
   const std::size_t seed = GetParam();
-  const Crew::Settings crew{.threads = std::array<std::size_t, 5>{2, 3, 4, 8, 1}[seed % 5],
+  const Crew::Settings crew{.threads = std::array<std::size_t, 5>{2, 3, 6, 8, 1}[seed % 5],
                             .least_slots = seed % 4 == 0 ? 8U : 0U};
 
   // Small tables are often full.
@@ -188,6 +196,47 @@ TEST_P(Crews, DecideNothingFromADamagedEntry) {
   while (!node.is_done() && node.queue.is_sound()) node.step();
   for (int steps = 0; steps < 1000; ++steps) node.step();
   EXPECT_FALSE(node.is_done());
+}
+
+TEST_P(Crews, HandOnNeitherADamagedBatchNorAnyAfterIt) {
+  Node node(seed, 1 << 20, crew);
+  const std::vector<std::string> names = open_accounts(node);
+  for (const std::string& name : names) {
+    for (int write = 0; write < 10; ++write) node.add({patch(name, 0, "sound")});
+    node.end_batch();
+  }
+  const std::size_t sound = node.random.below(kAccounts);
+  node.on_drafted = [&, drafts = std::size_t{0}](const Draft::View& draft) mutable {
+    if (drafts++ == sound) draft.bytes[to_text(draft.bytes).find("sound")] ^= std::byte{1};
+  };
+  while (!node.is_done() && node.queue.is_sound()) node.step();
+  for (int steps = 0; steps < 1000; ++steps) node.step();
+  ASSERT_TRUE(node.queue.pause());
+  EXPECT_FALSE(node.queue.front());
+  EXPECT_EQ(node.popped(), 1 + sound);
+  EXPECT_FALSE(node.has_outcomes_of_later_batches());
+  node.rewind();
+  node.finish();
+}
+
+// Neighbouring batches read and change the same few words, whole or in part.
+TEST_P(Crews, SeeWhatTheBatchBeforeLeavesInAWord) {
+  Node node(seed, 1 << 20, {crew.threads, 0});
+  const std::vector<std::string> names = open_accounts(node);
+  const std::string bytes = std::string("\3", 1) + std::string(15, '\0');
+  const auto draw = [&] {
+    const std::string& name = names[node.random.below(1 + seed % 4)];
+    const auto offset = static_cast<std::uint32_t>(node.random.chance(0.05) ? 4 : 8 * node.random.below(2));
+    const auto number = static_cast<std::int64_t>(node.random.below(9));
+    if (node.random.chance(0.03)) return put(name, bytes);
+    if (node.random.chance(0.2))
+      return patch(name, offset, std::string_view(bytes).substr(0, std::max(number, 1L)));
+    if (node.random.chance(0.1)) return patch(name, offset, std::string_view(bytes).substr(0, 8));
+    return node.random.chance(0.6) ? add(name, offset, number - 3) : at_most(name, offset, number);
+  };
+  for (int batch = 0; batch < 1000; ++batch, node.end_batch())
+    for (std::uint64_t writes = 1 + node.random.below(2); writes > 0; --writes) node.add({draw(), draw()});
+  node.finish();
 }
 
 // Each write adds one to every account, and creates or removes a key.

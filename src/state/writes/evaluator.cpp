@@ -13,6 +13,7 @@ void Evaluator::start(const Requests& requests, std::span<const Finding> finding
   slots_ = requests.draft.slots.data();
   bytes_ = requests.draft.bytes.data();
   requests_ = requests.bytes.data();
+  has_read_requests_ = false;
   found_ = findings.data();
   most_growth_ = 0;
   room_ = room;
@@ -57,7 +58,7 @@ Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attemp
 
   const Index last = last_effect(step.earlier);
   if (size == Finding::kMissing) {
-    if (step.verb == Verb::set_default) put(requests_);
+    if (step.verb == Verb::set_default) put(read_requests());
     attempt.differs |= step.verb != Verb::absent;
     const bool needs_key = slot.need <= Draft::Need::written;
     const bool has_removed_it = last != Draft::kNone && effects_[last].by == attempt.by;
@@ -87,7 +88,7 @@ void Evaluator::lengthen(Index index, std::int32_t size, Attempt& attempt) {
   const Draft::Slot& slot = slots_[step.slot];
   require(step.number <= slot.size, "a default is as long as it makes a value");
   std::byte* const value = lengthened_->take(slot.size);
-  std::copy_n(requests_ + step.operand, slot.size, value);
+  std::copy_n(read_requests() + step.operand, slot.size, value);
 
   std::vector<Index> patches;
   Index last = last_effect(step.earlier);

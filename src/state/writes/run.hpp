@@ -19,7 +19,10 @@ struct alignas(2 * kCacheLine) Run {
   //
   // The batch is checked after its last use, so that no damage comes too late to be seen.
   std::optional<Decided> close() {
-    if (!totals || !requests->draft.is_intact(requests->bytes)) return std::nullopt;
+    const Draft::View& draft = requests->draft;
+    if (!totals || !draft.is_intact(requests->bytes) ||
+        (has_read_past_head && !draft.has_intact_requests(requests->bytes)))
+      return std::nullopt;
     return Decided{log.close(), last - before, *totals, freed};
   }
   void drop_outcomes() const { outcomes->resize(earlier_outcomes); }
@@ -29,6 +32,7 @@ struct alignas(2 * kCacheLine) Run {
   std::size_t earlier_outcomes = 0;
   Sequence before, last;
   std::uint64_t freed = 0;
+  bool has_read_past_head = false;      // Of its requests.
   std::optional<table::Totals> totals;  // Once it is sealed, unless it has met damage.
   BatchLog log;
   table::Arena lengthened;

@@ -116,7 +116,8 @@ void Shard::pick() {
 
 // kNone if the batch before leaves all that `slot` finds as it is. Otherwise that batch's one slot which has
 // just the same word, or else kLate.
-Draft::Index Shard::find_change_before(const Draft::Slot& slot, const std::byte* bytes, const Lot& before) const {
+Draft::Index Shard::find_change_before(const Draft::Slot& slot, const std::byte* bytes,
+                                       const Lot& before) const {
   constexpr std::size_t kMostLinks = 16, kWord = sizeof(std::int64_t);
   using Need = Draft::Need;
   Draft::Index found = Draft::kNone;

@@ -14,9 +14,9 @@ using Notices = std::array<Notice, 8>;
 // Reads and changes the keys of one share of the table for the sequencer, batch after batch.
 //
 // The sequencer evaluates one batch while the shards change the one before and read the one after. So a shard
-// reads a slot early unless the batch before may change what it finds. If that is just one word, the sequencer
-// knows what the batch leaves there. Any other such slot is late: given that batch's orders, the shard makes
-// those for the late slots' keys first, reads the slots, and only then reports.
+// reads a slot early unless the batch before may change what it finds. If that is just one word, the
+// sequencer knows what the batch leaves there. Any other such slot is late: given that batch's orders, the
+// shard makes those for the late slots' keys first, reads the slots, and only then reports.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): each thread's members have their own lines.
 class Shard {
  public:
