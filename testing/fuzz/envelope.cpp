@@ -31,7 +31,10 @@ bool run(Bytes input) {
     if (const std::size_t end = sealed.size() - frame::kTagBytes; header->sender < kVoters)
       frame::Tagger(secret(kKey)).tag(header->counter, {Bytes(sealed).first(end)}, &sealed[end]);
     if (const auto message = receiver.open(sealed)) {
-      require(std::ranges::equal(message->body, body), "a body comes out as it went in");
+      const std::size_t head = message->head_bytes.size();
+      require(head <= body.size() && std::ranges::equal(message->head_bytes, body.first(head)) &&
+                  std::ranges::equal(message->tail(), body.subspan(head)),
+              "a body comes out as it went in");
       require(!receiver.open(sealed), "a frame opens only once");
       // The cipher is assembly, whose reads the address sanitizer does not see.
       const std::uint64_t malformed = receiver.rejections().malformed;

@@ -132,6 +132,7 @@ class Process final : public Port, public replication::Host {
   // Its thread is busy for that long, on a machine that is not slowed.
   void work_for(Duration cost);
   void deliver(Instant now, const frame::Message& message);
+  void land(frame::Message& message);
   void deliver_frames(Instant now);
   void arbitrate_frames(Instant now);
   std::optional<Fetch>& slot(log::Transfer kind) {

@@ -52,9 +52,9 @@ void on_message(Peer& peer, Instant now, const frame::Message& message) {
   const frame::Kind kind = message.kind;
   const std::uint64_t hash = peer.table().hash();
   if ((kind == data || kind == heartbeat || kind == repair || kind == parity) &&
-      message.head_size >= offsetof(Marks, hash) + sizeof hash) {
+      message.head_bytes.size() >= offsetof(Marks, hash) + sizeof hash) {
     // The frame was opened into this thread's own memory.
-    std::memcpy(const_cast<std::byte*>(&message.body[offsetof(Marks, hash)]), &hash, sizeof hash);
+    std::memcpy(const_cast<std::byte*>(&message.head_bytes[offsetof(Marks, hash)]), &hash, sizeof hash);
   }
   real_on_message(peer, now, message);
 }

@@ -113,14 +113,28 @@ class Ocb {
     expect_ok(gcry_cipher_gettag(handle_.get(), out, kTagBytes));
   }
 
-  bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) {
-    if (sealed.size() < kTagBytes) return false;
+  std::optional<Bytes> open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out,
+                            std::size_t head_size, const Landing& landing) {
+    if (sealed.size() < head_size + kTagBytes) return std::nullopt;
     const std::size_t size = sealed.size() - kTagBytes;
     require(out != nullptr || size == 0, "a body is opened into a buffer");
     begin(nonce, clear);
+    MutableBytes tail(out + head_size, size - head_size);
+    std::byte* rest = out;
+    std::size_t done = 0;
+    if (landing && tail.size() > kShortBytes) {
+      done = round_up(head_size, kBlockBytes);
+      expect_ok(gcry_cipher_decrypt(handle_.get(), out, done, sealed.data(), done));
+      if (std::byte* const place = landing({out, head_size}, tail.size())) {
+        std::copy(out + head_size, out + done, place);
+        tail = {place, tail.size()};
+      }
+      rest = &tail[done - head_size];
+    }
     expect_ok(gcry_cipher_final(handle_.get()));
-    expect_ok(gcry_cipher_decrypt(handle_.get(), out, size, sealed.data(), size));
-    return gcry_cipher_checktag(handle_.get(), &sealed[size], kTagBytes) == 0;
+    expect_ok(gcry_cipher_decrypt(handle_.get(), rest, size - done, &sealed[done], size - done));
+    if (gcry_cipher_checktag(handle_.get(), &sealed[size], kTagBytes) != 0) return std::nullopt;
+    return tail;
   }
 
  private:
@@ -154,15 +168,15 @@ class RunKeys {
     return key.mode;
   }
 
-  bool passes(std::uint64_t nonce, auto check) {
+  auto passes(std::uint64_t nonce, auto check) {
     Key& key = newest_for(nonce);
     if (key.run == run_of(nonce)) [[likely]]
       return check(key.mode);
 
     make(other_, nonce);
-    if (!check(other_.mode)) return false;
-    if (other_.run > key.run) std::swap(key, other_);
-    return true;
+    const auto result = check(other_.mode);
+    if (result && other_.run > key.run) std::swap(key, other_);
+    return result;
   }
 
  private:
@@ -207,7 +221,13 @@ void Cipher::seal(std::uint64_t nonce, Bytes clear, Bytes head, Bytes tail, std:
 }
 
 bool Cipher::open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) {
-  return state_->passes(nonce, [&](Ocb& ocb) { return ocb.open(nonce, clear, sealed, out); });
+  return open(nonce, clear, sealed, out, 0, {}).has_value();
+}
+
+std::optional<Bytes> Cipher::open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out,
+                                  std::size_t head_size, const Landing& landing) {
+  return state_->passes(nonce,
+                        [&](Ocb& ocb) { return ocb.open(nonce, clear, sealed, out, head_size, landing); });
 }
 
 struct Tagger::State : RunKeys<Gcm> {

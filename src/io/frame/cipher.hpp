@@ -8,8 +8,10 @@
 
 #include <initializer_list>
 #include <memory>
+#include <optional>
 
 #include "frame/keys.hpp"
+#include "frame/landing.hpp"
 
 namespace tidecast::frame {
 
@@ -30,6 +32,9 @@ class Cipher {
   // `sealed` ends with its tag. False if it is not authentic, and then `out` holds rubbish and nothing
   // else has changed.
   [[nodiscard]] bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out);
+  // The same, but what follows the first `head_size` bytes goes where `landing` says, and is returned.
+  [[nodiscard]] std::optional<Bytes> open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out,
+                                          std::size_t head_size, const Landing& landing);
 
  private:
   struct State;

@@ -53,6 +53,16 @@ TEST(CipherTest, AgreesWithOpenSslAtEverySizeAndSplit) {
     ASSERT_FALSE(cipher.open(nonce + 1, clear, sealed, opened.data()));
     ASSERT_TRUE(cipher.open(nonce, clear, sealed, opened.data()));
     ASSERT_EQ(to_text(opened), to_text(body));
+
+    Buffer head(size + 1), place(size - cut);
+    const auto tail =
+        cipher.open(nonce, clear, sealed, head.data(), cut, [&](Bytes shown, std::size_t bytes) {
+          EXPECT_TRUE(std::ranges::equal(shown, body.first(cut)) && bytes == place.size());
+          return size % 3 == 0 ? nullptr : place.data();
+        });
+    ASSERT_EQ(to_text(Bytes(head).first(cut)), to_text(body.first(cut)));
+    ASSERT_EQ(to_text(tail.value()), to_text(body.subspan(cut)));
+    ASSERT_EQ(tail->data() == place.data(), size % 3 != 0 && place.size() > 512) << size;
   }
 }
 

@@ -45,8 +45,8 @@ class Envelope {
     return letter.frame_size();
   }
   // Empty if the frame is rejected, is for another node, is this incarnation's own, or came on the other side
-  // already. The body is valid until the next call.
-  std::optional<Message> open(Bytes frame, std::size_t side = 0);
+  // already. The body is valid until the next call. `landing` is asked about long data frames.
+  std::optional<Message> open(Bytes frame, std::size_t side = 0, const Landing& landing = {});
   // For a broadcast of a known sender: how many of that sender's are missing before it. Negative if it is
   // behind. The frame is not checked, so this may only decide when to open it.
   std::optional<std::int64_t> broadcasts_skipped(Bytes frame) const;

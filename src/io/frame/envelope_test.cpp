@@ -41,6 +41,10 @@ class EnvelopeTest : public testing::Test {
   Node receiver{1, 111};  // No single flipped bit turns one incarnation into the other.
 };
 
+std::string body_of(const std::optional<Message>& message) {
+  return fmt::format("{}{}", to_text(message.value().head_bytes), to_text(message->tail()));
+}
+
 TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
   Random random(1);
   std::string body;
@@ -135,7 +139,7 @@ TEST_F(EnvelopeTest, RefusesToOverrunItsBuffer) {
 TEST_F(EnvelopeTest, IgnoresPadding) {
   Buffer frame = sender.frame();
   frame.resize(frame.size() + 20);
-  EXPECT_EQ(to_text(receiver.open(frame).value().body), "headtail");
+  EXPECT_EQ(body_of(receiver.open(frame)), "headtail");
 }
 
 TEST_F(EnvelopeTest, PassesOverItsOwnFramesAndThoseForOthers) {
@@ -215,7 +219,7 @@ TEST_F(EnvelopeTest, OpensFramesOnceEachInAnyOrderWhileTheirKeyChangesAndCounter
     Buffer damaged = frames.back();
     store_at(&damaged[offsetof(Header, counter)], random.next());
     ASSERT_FALSE(receiver.open(damaged));
-    ASSERT_EQ(to_text(receiver.open(frames.back()).value().body), "headtail");
+    ASSERT_EQ(body_of(receiver.open(frames.back())), "headtail");
     ASSERT_FALSE(receiver.open(frames.back()));
     frames.pop_back();
   }

@@ -11,33 +11,35 @@ namespace tidecast::frame {
 //
 // A message grows by fields added at the end of its head, for which zero must mean "not said".
 struct Message {
-  Message(const Header& header, Bytes clear_body)
+  Message(const Header& header, Bytes clear_head, Bytes clear_tail)
       : kind(header.kind),
         sender(header.sender),
         is_broadcast(header.receiver == kEveryone),
         incarnation(header.incarnation),
         affiliation{header.cluster, header.stage, header.tenure},
-        body(clear_body),
-        head_size(std::min<std::size_t>(header.head_size, clear_body.size())) {}
+        head_bytes(clear_head),
+        tail_bytes(clear_tail) {}
+  Message(const Header& header, Bytes body)
+      : Message(header, body.first(std::min<std::size_t>(header.head_size, body.size())),
+                body.subspan(std::min<std::size_t>(header.head_size, body.size()))) {}
 
   // Fields that the sender does not know are zero. Those that only the sender knows are passed over.
   template <Plain T>
   T head() const {
-    if (head_size >= sizeof(T)) [[likely]]
-      return load<T>(body.data());
+    if (head_bytes.size() >= sizeof(T)) [[likely]]
+      return load<T>(head_bytes.data());
     std::array<std::byte, sizeof(T)> padded{};
-    std::ranges::copy(body.first(head_size), padded.begin());
+    std::ranges::copy(head_bytes, padded.begin());
     return load<T>(padded.data());
   }
-  Bytes tail() const { return body.subspan(head_size); }
+  Bytes tail() const { return tail_bytes; }
 
   Kind kind;
   NodeId sender;
   bool is_broadcast;
   Incarnation incarnation;
   Affiliation affiliation;
-  Bytes body;
-  std::size_t head_size;
+  Bytes head_bytes, tail_bytes;
 };
 
 }  // namespace tidecast::frame

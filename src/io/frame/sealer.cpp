@@ -16,11 +16,13 @@ void Sealer::seal(const Letter& letter, MutableBytes out) {
   if (voters_) voters_->tag(header.counter, {bytes_of(header), sealed}, sealed.data() + sealed.size());
 }
 
-bool Sealer::open(const Header& header, Bytes rest, std::byte* body) {
+std::optional<Bytes> Sealer::open(const Header& header, Bytes rest, std::byte* body, const Landing& landing) {
   const Bytes sealed = rest.first(header.body_size + kTagBytes);
-  return shared_.open(header.counter, bytes_of(header), sealed, body) &&
-         (!voters_ || voters_->has_tag(header.counter, {bytes_of(header), sealed},
-                                       rest.subspan(sealed.size(), kTagBytes)));
+  if (voters_ &&
+      !voters_->has_tag(header.counter, {bytes_of(header), sealed}, rest.subspan(sealed.size(), kTagBytes)))
+    return std::nullopt;
+  return shared_.open(header.counter, bytes_of(header), sealed, body,
+                      std::min(header.head_size, header.body_size), landing);
 }
 
 }  // namespace tidecast::frame

@@ -28,9 +28,9 @@ class Sealer {
   explicit Sealer(const Secrets& secrets);
 
   void seal(const Letter& letter, MutableBytes out);
-  // `rest` follows the header in a frame that is well formed. False if that is not authentic, and then
-  // `body` holds rubbish.
-  [[nodiscard]] bool open(const Header& header, Bytes rest, std::byte* body);
+  // `rest` follows the header in a frame that is well formed. Decrypts into `body`, and returns the tail.
+  // Empty if the frame is not authentic, and then both hold rubbish.
+  std::optional<Bytes> open(const Header& header, Bytes rest, std::byte* body, const Landing& landing);
 
  private:
   Cipher shared_;

@@ -67,7 +67,7 @@ bool Arbiter::should_wait(Instant now, Side& other) {
   return other.is_timely;
 }
 
-std::optional<frame::Message> Arbiter::open(Instant now, Side& side) {
+std::optional<frame::Message> Arbiter::open(Instant now, Side& side, const frame::Landing& landing) {
   const Bytes frame = std::exchange(side.frame, {});
   last_opened_ = side.number;
   if (sides_.size() > 1) {
@@ -75,7 +75,7 @@ std::optional<frame::Message> Arbiter::open(Instant now, Side& side) {
       side.is_timely |= *skipped >= -kTimelyFrames;
   }
   const std::uint64_t copies = envelope_.copies();
-  auto message = envelope_.open(frame, side.number);
+  auto message = envelope_.open(frame, side.number, landing);
   if (!message && envelope_.copies() == copies) return message;
   side.heard = now;
   if (sides_.size() > 1) {

@@ -32,12 +32,12 @@ class Arbiter {
 
   // Gives `deliver` the messages among the next `most` frames. Returns how many frames there were.
   template <class Deliver>
-  int receive(Instant now, int most, Deliver deliver) {
+  int receive(Instant now, int most, Deliver deliver, const frame::Landing& landing = {}) {
     int frames = 0;
     for (; frames < most; frames++) {
       Side* side = next_side(now);
       if (side == nullptr) break;
-      if (const auto message = open(now, *side)) deliver(*message);
+      if (const auto message = open(now, *side, landing)) deliver(*message);
     }
     return frames;
   }
@@ -80,7 +80,7 @@ class Arbiter {
   // The side whose frame should be opened next. Null if there is none, or if it should wait.
   Side* next_side(Instant now);
   bool should_wait(Instant now, Side& other);
-  std::optional<frame::Message> open(Instant now, Side& side);
+  std::optional<frame::Message> open(Instant now, Side& side, const frame::Landing& landing);
 
   const Times times_;
   std::vector<Side> sides_;

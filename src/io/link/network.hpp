@@ -16,9 +16,9 @@ class Network : public Arbiter {
 
   // Takes over the links that have been opened anew, first.
   template <class Deliver>
-  int receive(Instant now, int most, Deliver deliver) {
+  int receive(Instant now, int most, Deliver deliver, const frame::Landing& landing) {
     refresh();
-    return Arbiter::receive(now, most, deliver);
+    return Arbiter::receive(now, most, deliver, landing);
   }
 
   std::uint64_t ring_drops() const;
