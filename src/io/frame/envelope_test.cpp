@@ -42,7 +42,7 @@ class EnvelopeTest : public testing::Test {
 };
 
 std::string body_of(const std::optional<Message>& message) {
-  return fmt::format("{}{}", to_text(message.value().head_bytes), to_text(message->tail()));
+  return std::string(to_text(message.value().head_bytes)).append(to_text(message->tail()));
 }
 
 TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
@@ -53,7 +53,7 @@ TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
     const std::size_t cut = random.below(size + 1);
     const auto message = receiver.open(sender.frame(kEveryone, body.substr(0, cut), body.substr(cut)));
     ASSERT_TRUE(message) << size;
-    ASSERT_EQ(to_text(message->body), body);
+    ASSERT_EQ(body_of(message), body);
     ASSERT_EQ(to_text(message->tail()), body.substr(cut));
     EXPECT_EQ(message->kind, Kind::data);
     EXPECT_EQ(message->sender, 0);
