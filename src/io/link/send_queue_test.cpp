@@ -1,4 +1,5 @@
-// One thread plays the user and each helper in turn, so any of them can be made to stop anywhere.
+// In most tests one thread plays the user and each helper in turn, so any of them can be made to stop
+// anywhere.
 #include "link/send_queue.hpp"
 
 #include <gtest/gtest.h>
@@ -6,6 +7,8 @@
 #include <functional>
 #include <thread>
 
+#include "base/clock.hpp"
+#include "base/random.hpp"
 #include "frame/envelope.hpp"
 
 namespace tidecast::link {
@@ -125,6 +128,30 @@ TEST_F(SendQueueTest, AFullDeviceExcusesAWaitOnlyIfAllFramesAreSealed) {
   work({0, 0});
   EXPECT_EQ(queue_.look(), sent);
   EXPECT_EQ(wire_.frames, expected_);
+}
+
+// A link uses the queue only during a stream, which a slow build may never reach.
+TEST_F(SendQueueTest, HelpersOnThreadsOfTheirOwnKeepTheOrder) {
+  {
+    std::vector<std::jthread> helpers;
+    for (const std::size_t helper : {0, 1, 2}) {
+      helpers.emplace_back([this, helper](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          if (!queue_.work(helper)) std::this_thread::sleep_for(10us);
+        }
+      });
+    }
+    for (Random random(1); expected_.size() < 5000;) {
+      lend(random.below(SendQueue::kSlots - queue_.waiting() + 1));
+      std::this_thread::sleep_for(10us);
+      queue_.look();
+      if (random.below(8) != 0 || !queue_.shut(wire_, false)) continue;
+      envelope_.set_keys({{frame::Secret{static_cast<std::byte>(random.next())}}});
+      while (!queue_.open()) std::this_thread::yield();
+    }
+    while (queue_.waiting() > 0) queue_.look();
+  }
+  EXPECT_TRUE(wire_.frames == expected_);
 }
 
 }  // namespace

@@ -346,7 +346,7 @@ TEST_P(Sealers, FramesArriveWholeAndInOrderThroughRecallsAndNewKeys) {
   lay_cable(9000);
   plug_in("far");
   frame::Keyring keys = keys_;
-  for (Random random(2); sent_ < 20'000;) {
+  for (Random random(2); sent_ < 5000;) {
     ASSERT_NO_FATAL_FAILURE(turn(SIZE_MAX));
     if (random.below(50) == 0) arbiter_.recall();
     if (random.below(200) != 0) continue;
@@ -359,7 +359,7 @@ TEST_P(Sealers, FramesArriveWholeAndInOrderThroughRecallsAndNewKeys) {
 TEST_P(Sealers, NoFrameIsLostBehindAWireThatIsFull) {
   lay_wire("2gbit", "8m");
   plug_in("wire");
-  while (sent_ < 10'000) ASSERT_NO_FATAL_FAILURE(turn(10'000));
+  while (sent_ < 3000) ASSERT_NO_FATAL_FAILURE(turn(3000));
   finish();
 }
 
