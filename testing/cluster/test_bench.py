@@ -41,6 +41,13 @@ def test_reads_by_name_are_checked(lab, workload):
     assert bench("--dir", lab.dir, "--workload", workload, "--via", "local", "--names")["reads_per_s"] > 0
 
 
+def test_reads_that_fall_back_are_checked_and_only_the_last_refusal_counts(lab):
+    plain, falling_back = (bench("--dir", lab.dir, "--via", "local", "--read-from", 6, "--event", "pause",
+                                 "--event-for", "1s", *option)["refused_share"]
+                           for option in ([], ["--fall-back"]))
+    assert falling_back < plain / 2
+
+
 def test_readers_take_turns_with_crowded_replicas(start_lab):
     core = max(os.sched_getaffinity(0))
     lab = start_lab(6, "--idle", "yield", "--cores", core, "--share-session", "--nice", 0)
