@@ -109,8 +109,9 @@ const char* tidecast_error_broken() { return why_broken.data(); }
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room) {
   if (or_minus_one([&] { given(reading), given(to, room); }) < 0) return 0;
   Copy copy({to, room});
-  for (const std::uint64_t field : {reading->refusal, reading->sequence.value, reading->sequence.book,
-                                    reading->cursor.place, reading->cursor.seal, reading->count})
+  for (const std::uint64_t field :
+       {reading->refusal, reading->sequence.value, reading->sequence.book, reading->cursor.place,
+        reading->cursor.seal, reading->age_us, reading->count})
     copy.put(field);
   copy.put(reading->reason);
   for (const tidecast_bytes& value : std::span(reading->values, reading->count)) copy.put(value);

@@ -145,6 +145,7 @@ struct Results {
                count,
                {cursor.place, cursor.seal},
                to_c(next)};
+    kept[0].age_us = got.age_us;
     return kept.data();
   }
 

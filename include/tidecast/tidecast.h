@@ -99,12 +99,13 @@ typedef struct {
   tidecast_bytes next;            /* Of a find: `from` for the next page. Empty after the last. */
   const tidecast_record* records; /* One for each key. From a read of fields: one, which has those. */
   size_t record_count;
+  uint64_t age_us; /* How long before the read its node last heard the primary. */
 } tidecast_reading;
 
 /* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that
- * is more than `room`, the copy is incomplete. It holds the refusal, sequence, cursor, count, reason, values,
- * record_count, records and `next`. A record is its count, and each field's type, number, name and data.
- * Numbers are unaligned int64_t. Bytes and names are a size (-1 for none), and then so many bytes. */
+ * is more than `room`, the copy is incomplete. It holds the refusal, sequence, cursor, age_us, count, reason,
+ * values, record_count, records and `next`. A record is its count, and each field's type, number, name and
+ * data. Numbers are unaligned int64_t. Bytes and names are a size (-1 for none), and then so many bytes. */
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room);
 
 /* One read of a batch. `after` is the least number that it must reflect, or zeros. */

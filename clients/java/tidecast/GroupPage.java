@@ -23,7 +23,9 @@ public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
     Arrays.setAll(keys, at -> pairs.values()[2 * at]);
     Arrays.setAll(values, at -> pairs.values()[2 * at + 1]);
     Reading reading =
-        new Reading(pairs.refusal(), pairs.reason(), pairs.sequence(), null, values, pairs.book(), pairs.records());
+        new Reading(
+            pairs.refusal(), pairs.reason(), pairs.sequence(), null, values, pairs.book(), pairs.records(),
+            pairs.ageMicros());
     byte[] next = Room.take(copy);
     return new GroupPage(keys, reading, next.length == 0 ? null : next);
   }

@@ -6,9 +6,11 @@ import java.nio.charset.StandardCharsets;
 /**
  * The state at {@code sequence}, or a refusal. A value is null if its key does not exist. In a listing the values
  * are keys, and {@code cursor} is for the next page, or null after the last. In a read of records, each value has one.
+ * {@code ageMicros} is how long before the read its node last heard the primary.
  */
 public record Reading(
-    Refusal refusal, String reason, long sequence, ListCursor cursor, byte[][] values, long book, Fields[] records) {
+    Refusal refusal, String reason, long sequence, ListCursor cursor, byte[][] values, long book, Fields[] records,
+    long ageMicros) {
   /** Why a read was not served. */
   public enum Refusal { NONE, STALE, BEHIND, DISCARDED, INVALID, NO_INDEX }
 
@@ -38,6 +40,7 @@ public record Reading(
     long book = copy.getLong();
     long place = copy.getLong();
     long seal = copy.getLong();
+    long age = copy.getLong();
     byte[][] values = new byte[(int) copy.getLong()][];
     byte[] word = Room.take(copy);
     for (int i = 0; i < values.length; i++) {
@@ -49,6 +52,6 @@ public record Reading(
     }
     ListCursor cursor = place == 0 ? null : new ListCursor(place, seal);
     String reason = word == null ? "" : new String(word, StandardCharsets.UTF_8);
-    return new Reading(refusal, reason, sequence, cursor, values, book, records);
+    return new Reading(refusal, reason, sequence, cursor, values, book, records, age);
   }
 }

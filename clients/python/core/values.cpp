@@ -35,13 +35,26 @@ Ref named_tuple(PyObject* type, Items&&... items) {
   return make(PyTuple_Type, type, tuple_of(std::forward<Items>(items)...));
 }
 
+// It gives a reading its `age`.
+Ref with_age(Ref reading, std::uint64_t age_us) {
+  using Known = std::optional<std::pair<std::uint64_t, Ref>>;
+  static auto& all = *new std::array<Known, 1024>;  // It outlasts the interpreter.
+  Known& known = all[age_us % all.size()];
+  if (!known || known->first != age_us) {
+    Ref made(Py_BuildValue("{sd}", "age", static_cast<double>(age_us) / 1e6));
+    known.emplace(age_us, std::move(made));
+  }
+  check(PyObject_GenericSetDict(reading.get(), known->second.get(), nullptr));
+  return reading;
+}
+
 // Faster, but only for one that cannot be hashed, since this leaves a tuple's own record of its hash unset.
-Ref reading_of(PyObject* type, SequenceNumber sequence, Ref list) {
-  Ref number = to_python(sequence);
+Ref reading_of(PyObject* type, const Reading& from, Ref list) {
+  Ref number = to_python(from.sequence);
   Ref reading(PyType_GenericAlloc(reinterpret_cast<PyTypeObject*>(type), 2));
   PyTuple_SetItem(reading.get(), 0, number.release());
   PyTuple_SetItem(reading.get(), 1, list.release());
-  return reading;
+  return with_age(std::move(reading), from.age_us);
 }
 
 Ref member(PyObject* members, auto value) {
@@ -79,7 +92,7 @@ Ref to_page(PyObject* type, const GroupPage& page, std::span<const Record> recor
     const Ref value = to_python(record_at(records, at), page.values[at]);
     check(PyDict_SetItem(members.get(), to_python(page.keys[at]).get(), value.get()));
   }
-  return named_tuple(type, page.sequence, std::move(members), page.cursor);
+  return with_age(named_tuple(type, page.sequence, std::move(members), page.cursor), page.age_us);
 }
 
 }  // namespace
@@ -199,7 +212,7 @@ Ref to_python(const Outcome& outcome) {
 }
 
 Ref to_python(const Reading& reading) {
-  return reading_of(classes.reading, reading.sequence, to_python(reading.values));
+  return reading_of(classes.reading, reading, to_python(reading.values));
 }
 
 Ref to_refusal(const Reading& refused) {
@@ -223,7 +236,7 @@ Ref to_python(const FieldValue& field) {
 }
 
 Ref to_python(const FieldReading& reading) {
-  return reading_of(classes.field_reading, reading.sequence, to_python(reading.fields));
+  return reading_of(classes.field_reading, reading, to_python(reading.fields));
 }
 
 Ref to_python(const Record& record, std::optional<std::string_view> value) {
@@ -232,7 +245,7 @@ Ref to_python(const Record& record, std::optional<std::string_view> value) {
 
 Ref to_python(const RecordReading& reading) {
   const auto record = [&](std::size_t at) { return to_python(reading.records[at], reading.values[at]); };
-  return reading_of(classes.record_reading, reading.sequence, list_of(reading.records.size(), record));
+  return reading_of(classes.record_reading, reading, list_of(reading.records.size(), record));
 }
 
 Ref to_python(const Event<Change>& event, std::span<const Record> records) {

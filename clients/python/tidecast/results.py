@@ -62,31 +62,60 @@ class Outcome(NamedTuple):
         return self.status is _APPLIED
 
 
-class Reading(NamedTuple):
+class _Aged:
+    """How long before a read its node last heard the primary, in seconds. It is no item of the tuple."""
+
+    age = 0.0
+
+    def __setattr__(self, name: str, value: object) -> None:
+        raise AttributeError("a reading cannot be changed")  # Those of one age share their dictionary.
+
+
+class _Reading(NamedTuple):
     sequence: SequenceNumber
     values: list[bytes | None]  # One for each key or range: the state at `sequence`.
 
 
-class GroupPage(NamedTuple):
+class _GroupPage(NamedTuple):
     sequence: SequenceNumber
     members: dict[bytes, bytes]  # Up to 1,000 keys of a group, in order, with their values at `sequence`.
     cursor: bytes  # For the next page, on any node. Empty after the last.
 
 
-class FieldReading(NamedTuple):
+class _FieldReading(NamedTuple):
     sequence: SequenceNumber
     fields: list[Any]  # As in a Record. None too if the key does not exist.
 
 
-class RecordReading(NamedTuple):
+class _RecordReading(NamedTuple):
     sequence: SequenceNumber
     records: list[Record | bytes | None]  # Bytes if the key has no layout, and None if it does not exist.
 
 
-class RecordPage(NamedTuple):
+class _RecordPage(NamedTuple):
     sequence: SequenceNumber
     members: dict[bytes, Record | bytes]
     cursor: bytes
+
+
+class Reading(_Reading, _Aged):
+    pass
+
+
+class GroupPage(_GroupPage, _Aged):
+    pass
+
+
+class FieldReading(_FieldReading, _Aged):
+    pass
+
+
+class RecordReading(_RecordReading, _Aged):
+    pass
+
+
+class RecordPage(_RecordPage, _Aged):
+    pass
 
 
 class Kind(str, enum.Enum):
