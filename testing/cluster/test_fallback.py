@@ -4,9 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import eventually
+from harness import NEEDS_ROOT, eventually
 from test_batches import is_refused
 from test_security import SECRETS, SECURED, files, port  # noqa: F401 (fixtures)
+from test_sites import site, start_sites  # noqa: F401 (a fixture)
 from tidecast import Client, Error, Reader, Refused, SequenceNumber, Write
 
 
@@ -110,6 +111,34 @@ def test_a_final_refusal_ends_a_read_and_so_does_the_deadline(lab):
     lab.run("resume", 6)
     assert lab.read(6, "k", after=lab.client().call("PUT", "k", "w"))[1] == b"w"
     eventually(lambda: outcome(hasty) == "w")
+
+
+def test_it_replaces_neighbours_that_freeze_or_die(lab):
+    lab.converge(lab.client().call("PUT", "k", "v"))
+    reader = open_reader(lab, 6, timeout=1)
+    stall(lab)
+    for fault, node in ("pause", 6), ("kill", 1), ("pause", 2):
+        lab.run(fault, node)
+        eventually(lambda: {outcome(reader) for _ in range(20)} == {"v"})
+    lab.run("resume", 6)
+    lab.run("wait", 6)
+    before = reads_at(lab, 6)
+    eventually(lambda: outcome(reader) == "v" and reads_at(lab, 6) > before)
+
+
+@NEEDS_ROOT
+def test_it_never_reads_at_the_other_site(start_sites):  # noqa: F811
+    live, warm, _ = start_sites()
+    live.converge(live.client().call("PUT", "k", "v"))
+    readers = [open_reader(lab, live.address(1), warm.address(1), timeout=0.3) for lab in (live, warm)]
+    assert outcome(readers[1]) == "warm"
+    for lab in (live, warm):
+        stall(lab, "kill")
+    eventually(lambda: outcome(readers[0]) == "v")
+    assert outcome(readers[1]) != "v"
+    site(live, "switch")
+    eventually(lambda: outcome(readers[1]) == "v")
+    assert outcome(readers[0]) != "v"
 
 
 def test_it_logs_in_over_tls_and_a_wrong_password_is_an_error(lab, port, files):  # noqa: F811

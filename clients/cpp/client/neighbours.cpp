@@ -18,8 +18,8 @@ constexpr Duration kMoment = 200us;
 // For so long after a failure, a node comes after the others.
 constexpr Duration kGrudge = 100ms;
 
-// It passes every handler, since it is no std::exception.
-struct Stopped {};
+// The thread has something more urgent to do. It passes every handler, since it is no std::exception.
+struct Interrupted {};
 
 std::optional<TableOrigin> read_origin(const std::filesystem::path& path) {
   const Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -88,42 +88,43 @@ std::string Neighbours::trouble() const {
   return trouble_.empty() ? "it is connected to no other node" : trouble_;
 }
 
-void Neighbours::run(const std::stop_token& stop) try {
-  const Interruptible interruptible(
-      [&] {
-        if (stop.stop_requested()) throw Stopped();
-      },
-      Clock::now());
+void Neighbours::run(const std::stop_token& stop) {
+  const auto check_for_news = [&] {
+    const std::lock_guard lock(mutex_);
+    if (stop.stop_requested() || (is_retrying_ && has_lost_)) throw Interrupted();
+  };
   while (!stop.stop_requested()) {
     try {
+      const Interruptible interruptible(check_for_news, Clock::now());
       tend();
     } catch (const std::exception& error) {
       set_trouble(error.what());
+    } catch (const Interrupted&) {  // NOLINT(bugprone-empty-catch)
     }
+    is_retrying_ = false;
     std::unique_lock lock(mutex_);
     has_started_ |= book_ != 0;
     changed_.notify_all();
     wanted_.wait_for(lock, stop, has_started_ ? kTendEvery : kTendEvery / 10,
                      [&] { return std::exchange(has_lost_, false); });
   }
-} catch (const Stopped&) {
-  return;
 }
 
-// It keeps the best few, and lets go of another only once it has those.
 void Neighbours::tend() {
   if (!follow_origin()) return;
-  std::uint64_t version = 0;
-  // Nodes tell of the voters, and their own roles.
-  for (int round = 0; round < 2 && std::exchange(version, cluster_->roster().version()) != version; ++round) {
-    std::size_t kept = 0;
-    for (const std::shared_ptr<Node>& node : rank_nodes()) {
-      if (kept < kWanted) {
-        kept += check(*node) || dial(*node);
-      } else if (const std::lock_guard lock(mutex_); node->idle) {
-        node->idle.reset();
-        node->is_connected = false;
-      }
+  // The first nodes tell of the voters. One that has failed may take long to fail again, so those come last.
+  for (const bool may_retry : {false, false, true}) keep_best(may_retry);
+}
+
+// It lets go of another only once it has the best few.
+void Neighbours::keep_best(bool may_retry) {
+  std::size_t kept = 0;
+  for (const std::shared_ptr<Node>& node : rank_nodes()) {
+    if (kept < kWanted) {
+      kept += check(*node) || ((may_retry || node->misses == 0) && dial(*node));
+    } else if (const std::lock_guard lock(mutex_); node->idle) {
+      node->idle.reset();
+      node->is_connected = false;
     }
   }
 }
@@ -165,7 +166,10 @@ std::vector<std::shared_ptr<Neighbours::Node>> Neighbours::rank_nodes() {
 }
 
 bool Neighbours::dial(Node& node) try {
-  if (Clock::now() < node.due) return false;
+  // Its own node can still tell of the voters.
+  if (Clock::now() < node.due || (node.is_own && trouble().empty())) return false;
+  is_retrying_ = node.misses > 0;
+  node.due = Clock::now() + (is_retrying_ ? kLongestPause : Duration{});  // In case this is interrupted.
   // A frozen node must not keep it from the others for long, and a far one must get its time in the end.
   const Duration timeout = std::min<Duration>(options_.read_timeout * (1 << node.misses),
                                               std::max(options_.silence, options_.read_timeout));
@@ -186,6 +190,7 @@ bool Neighbours::check(Node& node) try {
     if (!node.idle || Clock::now() < node.checked + Checkup::kEvery) return node.is_connected;
     connection = std::move(node.idle);
   }
+  is_retrying_ = false;
   connection->set_timeout(options_.read_timeout);
   admit(node, std::move(connection));
   return true;
@@ -202,11 +207,13 @@ void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
     throw ConnectionLost(node.server + " is not of the table's cluster and book");
   if (who.is_primary) cluster_->roster().on_nodes(who, connection->nodes());
   cluster_->find_voters(*connection, Clock::now(), options_.read_timeout);
-  if (who.number == origin_.node) throw ConnectionLost(node.server + " is the table's own node");
+  node.is_own = who.number == origin_.node;
+  if (node.is_own) throw ConnectionLost(node.server + " is the table's own node");
   if (staleness == Duration{} || staleness > origin_.staleness)
     throw ConnectionLost(node.server + " has a looser staleness bound than the table's node");
 
   node.misses = 0;
+  node.due = {};
   node.checked = Clock::now();
   node.shunned_until = who.is_serving ? Instant{} : node.checked + 2 * Checkup::kEvery;
   const std::lock_guard lock(mutex_);

@@ -57,11 +57,13 @@ class Neighbours {
     Instant failed{};  // When it last failed a read.
     // The rest are the thread's.
     Instant checked{}, due{}, shunned_until{};
+    bool is_own = false;
     int misses = 0;  // Of tries to connect, in a row.
   };
 
   void run(const std::stop_token& stop);
   void tend();
+  void keep_best(bool may_retry);
   bool follow_origin();
   std::vector<std::shared_ptr<Node>> rank_nodes();
   // Both return whether the node is connected.
@@ -79,6 +81,7 @@ class Neighbours {
   // The thread's.
   TableOrigin origin_;
   std::optional<Cluster> cluster_;
+  bool is_retrying_ = false;  // It is dialling a node that has failed.
 
   mutable std::mutex mutex_;  // Never held during I/O.
   std::condition_variable_any changed_, wanted_;

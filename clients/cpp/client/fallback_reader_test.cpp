@@ -1,0 +1,148 @@
+// A real table, with neighbours that say what they are told to.
+#include "tidecast/fallback_reader.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/table_origin.hpp"
+#include "client/test_node.hpp"
+#include "table/test_table.hpp"
+
+namespace tidecast::client {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr TableOrigin kOrigin{.cluster = {0xc1}, .book = {0xb1}, .node = 5, .staleness = 1ms};
+
+std::string served(std::uint64_t number, std::string_view value) {
+  return fmt::format("*2\r\n:{}\r\n${}\r\n{}", number, value.size(), value);
+}
+
+// It hears only reads.
+class Neighbour : public ScriptedNode {
+ public:
+  Neighbour(std::uint64_t node, std::deque<std::string> answers, ClusterId book = kOrigin.book)
+      : ScriptedNode(std::move(answers),
+                     fmt::format("node:{}\r\nserving:1\r\nstaleness_us:1000\r\nsite_role:alone\r\n"
+                                 "cluster_id:{}\r\nbook_id:{}",
+                                 node, to_string(kOrigin.cluster), to_string(book))) {
+    override_with([](const Reply& command) {
+      const bool is_setting = command.items[0] == "PATIENCE" || command.items[0] == "MAXAGE";
+      return is_setting ? std::optional<std::string>("+OK") : std::nullopt;
+    });
+  }
+};
+
+class FallbackTest : public table::TableFileTest {
+ protected:
+  FallbackTest() {
+    std::ofstream(TableOrigin::file_of(file)) << kOrigin.text();
+    own.publisher().set_book(kOrigin.book);
+    write(10, "own");
+  }
+
+  void write(std::uint64_t number, std::string_view value) {
+    ASSERT_TRUE(own.put(table::user("k"), to_bytes(value), {number}));
+    own.publish({number});
+    table::serve(own);
+  }
+  void stall() { own.publisher().withdraw(table::Condition::silent); }
+
+  FallbackReader open(std::vector<std::string> servers, std::chrono::milliseconds timeout = 60s) {
+    ClientOptions given = options(std::move(servers));
+    given.fallback_timeout = timeout;
+    return FallbackReader::open(file, given);
+  }
+
+  static std::string outcome(const Reading& reading) {
+    return std::string(reading ? reading.values[0].value_or("nil") : reading.reason);
+  }
+
+  table::Table own{file, 1 << 16};
+};
+
+TEST_F(FallbackTest, NoReadingIsBelowAnEarlierOneOfAnySession) {
+  Neighbour other(6, {served(20, "other"), served(21, "later")});
+  FallbackReader reader = open({other.server()}), session = reader.session();
+  EXPECT_EQ(outcome(reader.read({"k"})), "own");
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "other");
+  write(15, "older");
+  EXPECT_EQ(outcome(session.read({"k"})), "later");
+  write(21, "caught up");
+  EXPECT_EQ(outcome(reader.read({"k"})), "caught up");
+  EXPECT_THAT(other.heard(),
+              ElementsAre("READRANGEAFTER 10 k 0 4294967295", "READRANGEAFTER 20 k 0 4294967295"));
+}
+
+TEST_F(FallbackTest, ADiscardedNumberOfItsOwnRefusesOneReadAndStillBoundsTheNext) {
+  Neighbour first(6, {"-ERR DISCARDED", served(9, "older")}), second(7, {served(1 << 27, "after the cut")});
+  FallbackReader reader = open({first.server(), second.server()});
+  ASSERT_TRUE(reader.read({"k"}));
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "discarded");
+  EXPECT_TRUE(second.heard().empty());
+  EXPECT_EQ(outcome(reader.read({"k"})), "after the cut");
+  EXPECT_THAT(second.heard(), ElementsAre("READRANGEAFTER 0 k 0 4294967295"));
+}
+
+TEST_F(FallbackTest, ItAsksReplicasBeforeVotersAndNeverItsOwnNodeOrAnotherBook) {
+  Neighbour itself(5, {}), stranger(8, {}, {0xb2}), voter(1, {served(20, "voter")});
+  Neighbour stale(6, {"-STALE gap 0"}), strict(7, {"-NOPERM no"});
+  FallbackReader reader =
+      open({itself.server(), stranger.server(), voter.server(), stale.server(), strict.server()});
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "voter");
+  EXPECT_EQ(stale.heard().size() + strict.heard().size(), 2);
+  EXPECT_EQ(itself.heard().size() + stranger.heard().size(), 0);
+}
+
+TEST_F(FallbackTest, ASilentNeighbourLeavesTimeForTheNext) {
+  Neighbour silent(6, {ScriptedNode::kSilence}), other(7, {served(20, "other")});
+  FallbackReader reader = open({silent.server(), other.server()}, 4s);
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "other");
+}
+
+TEST_F(FallbackTest, OnlyABatchsRefusedQueriesGoOnAndTheirKeysMayLieInTheLastResult) {
+  write(11, "k");
+  Neighbour other(6, {"-BEHIND", served(20, "k"), served(20, "k"), served(21, "last")});
+  FallbackReader reader = open({other.server()}, 4s);
+  reader.set_patience({});
+  const Range range{reader.read({"k"}).values[0].value_or("")};
+  const std::array<Query, 2> queries{{{{&range, 1}}, {{&range, 1}, 20}}};
+  other.override_with([](const Reply& command) {
+    return command.items.size() == 2 ? std::optional<std::string>("*1\r\n:20") : std::nullopt;
+  });
+  const auto readings = reader.read_batch(queries);
+  EXPECT_EQ(readings[0].sequence, 11);
+  EXPECT_EQ(readings[1].sequence, 20);
+  EXPECT_EQ(outcome(reader.read({readings[1].values[0].value_or("")})), "k");
+  EXPECT_THAT(other.heard(), testing::Each("READRANGEAFTER 20 k 0 4294967295"));
+}
+
+TEST_F(FallbackTest, ARefusalThatNoOtherNodeCouldMendIsFinal) {
+  Neighbour other(6, {});
+  FallbackReader reader = open({other.server()});
+  EXPECT_EQ(outcome(reader.read_after({5, 0xb2}, {"k"})), "discarded");
+  EXPECT_EQ(outcome(reader.read({std::string(1025, 'k')})), "key_too_long");
+  own.publisher().withdraw(table::Condition::warm);
+  EXPECT_EQ(outcome(reader.read({"k"})), "warm");
+  EXPECT_TRUE(other.heard().empty());
+}
+
+TEST_F(FallbackTest, ATableThatIsNowOfAnotherBookHasNoneOfItsOldNeighbours) {
+  Neighbour other(6, {served(20, "other")});
+  FallbackReader reader = open({other.server()}, 100ms);
+  ASSERT_TRUE(reader.read({"k"}));
+  own.publisher().set_book({0xb2});
+  EXPECT_EQ(reader.read({"k"}).sequence.book, 0xb2);
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "silent");
+  EXPECT_NE(reader.trouble(), "");
+}
+
+}  // namespace
+}  // namespace tidecast::client
