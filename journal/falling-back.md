@@ -31,6 +31,7 @@ and may change sites. What the two have in common became `RemoteReads`.
 - A read does not wait for its own node if that is stale, since it has then been late for a whole bound already.
 - It does wait if its node is only behind. Otherwise one remote answer, a few microseconds ahead of the local table, would send the next read
   abroad too, and so on for as long as writes flow.
+- At first `warm` was final, since the whole site would say the same. A test of a switch showed that a node which dies at the warm site says `warm` for ever.
 
 ## Never back
 

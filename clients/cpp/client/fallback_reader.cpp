@@ -10,17 +10,14 @@ namespace tidecast {
 namespace {
 
 using client::Floors;
+using client::is_lag;
 using std::chrono::microseconds;
 
 constexpr Reading kBehind{.refusal = Refusal::behind, .reason = "behind"};
 
-// Whether another try may mend a refusal by the reader's own node. One that is not at the live site has no
-// neighbour that is.
-bool is_curable(const Reading& own) { return client::is_lag(own) && !client::is_not_live(own.reason); }
-
 // Whether another node's answer is the read's. Its login and its patterns are not those of the table.
 bool is_final(const Reading& other) {
-  return !client::is_lag(other) && other.refusal != Refusal::no_index &&
+  return !is_lag(other) && other.refusal != Refusal::no_index &&
          other.reason != client::RemoteBatch::kForbidden.reason;
 }
 
@@ -163,7 +160,7 @@ struct FallbackReader::State {
     for (std::size_t at = 0; at < queries.size(); ++at) {
       const Reading& reading = result.readings[at] = judge(first[at]);
       if (reading) floor->raise(reading.sequence);
-      if (!is_curable(reading)) continue;
+      if (!is_lag(reading)) continue;
       is_behind |= reading.refusal == Refusal::behind;
       after = std::max(after, queries[at].after);
       open.push_back(at);
@@ -188,7 +185,7 @@ struct FallbackReader::State {
       return take(again.read_batch(asked), [&](std::size_t at, const Reading& said) {
         const Reading reading = judge(said);
         reading ? result.put(at, reading) : void(result.readings[at] = reading);
-        return !is_curable(reading);
+        return !is_lag(reading);
       });
     };
     const auto try_other = [&] {
@@ -207,7 +204,7 @@ struct FallbackReader::State {
   template <class Page>
   Page read_page(SequenceNumber after, auto ask_own, auto ask_other) {
     Page page;
-    const auto try_own = [&] { return !is_curable(page = judge(ask_own())); };
+    const auto try_own = [&] { return !is_lag(page = judge(ask_own())); };
     const auto try_other = [&] {
       const Page other = ask_other(client::RemoteReads::Least{after, carried});
       if (client::is_lost_number(other) && page_scratch.refused == least) floor->lost = least;

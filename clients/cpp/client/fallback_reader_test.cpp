@@ -128,8 +128,6 @@ TEST_F(FallbackTest, ARefusalThatNoOtherNodeCouldMendIsFinal) {
   FallbackReader reader = open({other.server()});
   EXPECT_EQ(outcome(reader.read_after({5, 0xb2}, {"k"})), "discarded");
   EXPECT_EQ(outcome(reader.read({std::string(1025, 'k')})), "key_too_long");
-  own.publisher().withdraw(table::Condition::warm);
-  EXPECT_EQ(outcome(reader.read({"k"})), "warm");
   EXPECT_TRUE(other.heard().empty());
 }
 

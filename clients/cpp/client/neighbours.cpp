@@ -58,9 +58,9 @@ Neighbours::Neighbours(const std::filesystem::path& table, const ClientOptions& 
 
 void Neighbours::await_start() {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, options_.silence, [&] { return has_started_; });
-  if (has_started_ && refusal_ && std::ranges::none_of(nodes_, &Node::is_connected))
-    std::rethrow_exception(refusal_);
+  const auto has_any = [&] { return std::ranges::any_of(nodes_, &Node::is_connected); };
+  changed_.wait_for(lock, options_.silence, [&] { return has_started_ && (refusal_ || has_any()); });
+  if (has_started_ && refusal_ && !has_any()) std::rethrow_exception(refusal_);
 }
 
 std::optional<Neighbours::Loan> Neighbours::borrow(std::uint64_t book) {
@@ -229,7 +229,7 @@ void Neighbours::note_failure(Node& node, const std::exception& error) {
   const std::lock_guard lock(mutex_);
   node.is_connected = false;
   const bool is_loss = dynamic_cast<const ConnectionLost*>(&error) != nullptr;
-  if (!is_loss && !has_started_) refusal_ = std::current_exception();
+  if (!is_loss) refusal_ = std::current_exception();
   trouble_ = error.what();
 }
 

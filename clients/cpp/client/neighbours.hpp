@@ -38,7 +38,8 @@ class Neighbours {
 
   Neighbours(const std::filesystem::path& table, const ClientOptions& options);
 
-  // Until it has tried the nodes once. Throws if none took the login and one refused it, or was not trusted.
+  // Until it has a node, or for `silence`. Throws if it has none, and one refused the login or was not
+  // trusted.
   void await_start();
   // Of the nodes that it lends, or 0.
   std::uint64_t book() const { return book_; }
