@@ -60,7 +60,8 @@ def strike(lab: Path, event: str, options: argparse.Namespace) -> bool:
     report = json.loads(run.stdout)
     trials, calm, during = (report["event"][part] for part in ("trials", "calm", "during"))
     slow = sorted((trial for trial in trials if refused(trial) > options.slow), key=refused, reverse=True)
-    print(f"{event}: {len(trials)} tries in {time.monotonic() - began:.0f} s, {len(slow)} slow; "
+    print(f"{event}: {len(trials)} tries in {time.monotonic() - began:.0f} s, {len(slow)} slow, "
+          f"{sum(refused(trial) == 0 for trial in trials)} with no read refused; "
           f"{report['writes_per_s']} writes/s; {calm['refused_share']:.2%} refused between")
     if event == "pause":
         print("  the others' p99, between and during, in us:",

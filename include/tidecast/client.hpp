@@ -38,6 +38,8 @@ struct ClientOptions {
   std::chrono::milliseconds read_timeout{50};
   // Only for a FallbackReader: how long a read may take in all.
   std::chrono::milliseconds fallback_timeout{10};
+  // As Reader::set_max_age(), for reads from nodes.
+  std::chrono::microseconds max_age{0};
 };
 
 inline constexpr std::size_t kMostBatchQueries = 16'384;

@@ -31,12 +31,16 @@ enum class Refusal : std::uint8_t {
 // The reason for a stale refusal of a missing key, or of a listing, while an import is unfinished. It comes
 // at once, and every node would say the same.
 inline constexpr std::string_view kImporting = "importing";
+// The reason for a stale refusal of a read that is older than its reader's own limit.
+inline constexpr std::string_view kMaxAge = "max_age";
 
 // Views into the Reader that made it, valid until that Reader's next read returns. So they may be its keys.
 struct Reading {
   Refusal refusal = Refusal::none;
-  std::string_view reason;   // One word that says why it was refused.
-  std::uint64_t age_us = 0;  // When stale: the age of the node's last proof of freshness, if any.
+  std::string_view reason;  // One word that says why it was refused.
+  // How long before the read began the primary last proved the node current, if it ever has. A served read's
+  // passes the staleness bound only while the voters vouch for the node, and that lasts 25 ms at most.
+  std::uint64_t age_us = 0;
   SequenceNumber sequence{};
   // One for each key or range: the state at `sequence`.
   std::span<const std::optional<std::string_view>> values;
@@ -217,6 +221,8 @@ class Reader : public ReadForms<Reader> {
   // How long a read may spin for freshness, or for its number, before it is refused. The default is 1 ms.
   // Even with none, a read waits up to 1 ms for a write that is being applied to its keys.
   void set_patience(std::chrono::microseconds patience);
+  // A read whose Reading::age_us would be greater counts as stale. The default is zero, which sets no limit.
+  void set_max_age(std::chrono::microseconds age);
 
  private:
   friend table::OwnReader;

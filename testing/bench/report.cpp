@@ -134,9 +134,11 @@ Report describe(const Options& options, const Results& results, const Trial& tri
         most_refusing(results, {disturbance.from - after.length(), disturbance.from}, trial.lost));
   }
   if (moves_primary(options.event)) {
-    // The outage is a pause that begins before the nodes serve again. A killed process may last far longer,
-    // and a primary that is cut off may still acknowledge a write after the cut.
-    const Window event{trial.window.from, recovery > 0s ? serving : trial.window.to};
+    // The outage is a pause that begins as the fault strikes. A killed process may last far longer, and a
+    // primary that is cut off may still acknowledge a write after the cut.
+    constexpr Duration kSlowestStrike = 20ms;
+    const Window event{trial.window.from,
+                       std::max(serving, std::min(trial.window.to, trial.window.from + kSlowestStrike))};
     figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, event));
     figures["library_acknowledging_ms"] = to_milliseconds(until_resumed(results.library_pauses, event));
   }

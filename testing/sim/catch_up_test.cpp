@@ -105,6 +105,8 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   scenario.ring_bytes = 16384;
   scenario.mtu = 9000;
   scenario.frames_per_turn = 1000;  // The voter reads all its frames in the turn before it finds the damage.
+  // Otherwise the voters' word would commit the last writes, and no opening would have to.
+  scenario.timers.staleness = replication::kLongestSilence;
   start();
   trial->stop_writing();
   run(2);

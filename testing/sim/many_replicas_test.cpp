@@ -27,16 +27,11 @@ class ManyReplicas : public testing::Test {
   std::optional<LoadedCluster> cluster;
 };
 
-TEST_F(ManyReplicas, RefuseNothingInACalmAndFailOverNearlyAsSoonAsAFew) {
+TEST_F(ManyReplicas, RefuseNothingInACalmOrAFailOver) {
   constexpr Duration kAllHaveProbed = 40ms;
-  LoadedCluster few(test_seed(), 64);
-  few.start();
-  few.run(12ms);
-  const Duration among_few = few.fail_over(&Cluster::kill, kAllHaveProbed).all_serve;
-
   EXPECT_EQ(cluster->run(12ms).refusing, 0);
   const Load load = cluster->fail_over(&Cluster::kill, kAllHaveProbed);
-  expect_open_bug("K580", [&] { EXPECT_LT(load.all_serve / 1us, among_few * 3 / 2 / 1us); });
+  EXPECT_EQ(load.refusing, 0);
   EXPECT_LT(load.probes * to_seconds(kAllHaveProbed), 1.25 * last);
 }
 
@@ -64,6 +59,18 @@ TEST_F(ManyReplicas, SlowTheWritersToWhatTheSlowestOfThemTakes) {
   const Load slower = cluster->run(20ms);
   EXPECT_EQ(slower.refusing, 0);
   EXPECT_GT(slower.written, 0.7 * 7e6);
+}
+
+TEST(VeryManyReplicas, RefuseNothingInAFailOver) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "it has one thread, and would take minutes";
+#endif
+  LoadedCluster cluster(test_seed(), replicas_or(600));
+  cluster.start();
+  cluster.run(16ms);
+  const Load load = cluster.fail_over(&Cluster::kill, 16ms);
+  EXPECT_LT(load.busy_share, 0.75);
+  expect_open_bug("K580", [&] { EXPECT_EQ(load.refusing, 0); });
 }
 
 // A ping that waited out the stall gives a bound that is soon too old, so the next must not wait its turn.

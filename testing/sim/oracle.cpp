@@ -35,6 +35,11 @@ bool is_undecided(const Version& version) {
   return version.is_site_record || (version.original && version.original != &version);
 }
 
+// It has its parent's number and values, so no read can tell the two apart.
+bool is_empty_opening(const Version& version) {
+  return version.epoch != version.parent->epoch && version.sequence == version.parent->sequence;
+}
+
 void mark_line(Version& last, std::bitset<kVoters> Version::Fate::* voters, NodeId voter) {
   for (Version* each = &last; each && !(each->fate.*voters)[voter]; each = each->parent)
     (each->fate.*voters)[voter] = true;
@@ -268,7 +273,8 @@ void Oracle::check_deadline(NodeId node, const Version& version, Instant deadlin
   const Instant vouched = deadline - staleness_;
   if (vouched > world_.now())
     violate(kFreshness, "node {} vouches for {} ns of the future", node, (vouched - world_.now()).count());
-  const std::size_t first_missing = trunk_ancestor(version).depth + 1;
+  std::size_t first_missing = trunk_ancestor(version).depth + 1;
+  while (first_missing < trunk_.size() && is_empty_opening(*trunk_[first_missing])) first_missing++;
   if (first_missing == trunk_.size()) return;
   const Version& missing = *trunk_[first_missing];
   if (*missing.fate.committed < vouched) {

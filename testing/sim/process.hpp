@@ -142,6 +142,7 @@ class Process final : public Port, public replication::Host {
   void scrub(Instant now);
   void on_bit_flipped();
   void check_confirmed_reads();
+  void check_age();
   void on_loaded(const log::Point& point);
 
   Cluster& cluster_;
@@ -175,6 +176,7 @@ class Process final : public Port, public replication::Host {
   std::optional<Address> detour_;
   std::vector<std::uint64_t> keyed_;  // By sender: the incarnation whose key it has.
   std::uint64_t clock_faults_ = 0;
+  Instant proven_;
   std::map<Instant, Instant> pings_;  // When each left: by its own clock, and truly.
   Instant syncs_witness_{};
   Instant last_scrub_ = last_turn_;

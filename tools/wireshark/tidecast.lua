@@ -24,6 +24,8 @@ local KINDS = {
   [15] = "death",
   [16] = "ping",
   [17] = "pong",
+  [18] = "inquiry",
+  [19] = "testimony",
 }
 
 local tidecast = Proto("tidecast", "Tidecast")

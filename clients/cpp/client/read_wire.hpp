@@ -39,4 +39,12 @@ inline bool is_lost_number(const Reading& answer) {
 }
 inline bool is_not_live(std::string_view reason) { return reason == "warm" || reason == "yielded"; }
 
+// After CLIENT AGES, a read's own items, of which it has at least `least`, are followed by its age. Returns
+// their count, and that.
+inline std::pair<std::size_t, std::uint64_t> split_age(const Reply& reply, std::size_t least) {
+  const std::size_t size = reply.items.size();
+  if (size <= least || reply.item_types.back() != Reply::Type::integer) return {size, 0};
+  return {size - 1, reply.number_at(size - 1)};
+}
+
 }  // namespace tidecast::client

@@ -148,7 +148,8 @@ bool RemoteBatch::take_reply(const Command& command, const Reply& reply) {
     return !is_due;
   }
   const std::uint64_t sequence = reply.number_at(0);
-  if (sequence < command.after || reply.items.size() != 1 + command.ranges) malformed();
+  const auto [size, age_us] = split_age(reply, 1 + command.ranges);
+  if (sequence < command.after || size != 1 + command.ranges) malformed();
   std::size_t item = 1;
   for (Open& open : own) {
     const auto values = std::span(values_).subspan(open.first_value, ranges_of(open).size());
@@ -158,7 +159,7 @@ bool RemoteBatch::take_reply(const Command& command, const Reply& reply) {
       value = given ? std::optional(keep(*given)) : std::nullopt;
       ++item;
     }
-    open.answer = {.sequence = sequence, .values = values};
+    open.answer = {.age_us = age_us, .sequence = sequence, .values = values};
     open.is_due = false;
   }
   return true;

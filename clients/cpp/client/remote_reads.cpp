@@ -27,16 +27,16 @@ void append_checks(RemoteReads::Scratch& scratch, std::optional<std::string_view
 
 // After its number, a read has a value or nil for each key. A listing has a cursor and a find a number, and
 // then strings.
-void require_shape(const Reply& reply, const RemoteReads::Scratch& scratch) {
+void require_shape(const Reply& reply, std::size_t size, const RemoteReads::Scratch& scratch) {
   const std::optional<std::size_t> keys = scratch.keys;
-  if (keys && reply.items.size() != 1 + *keys) malformed();
+  if (keys && size != 1 + *keys) malformed();
   if (!keys && scratch.pattern.empty() && reply.items.size() > 1 &&
       reply.item_types[1] == Reply::Type::bulk) {
     if (!parse_list_cursor(reply.items[1].value_or("")).value_or(0)) malformed();
   } else if (!keys) {
     std::ignore = reply.number_at(1);
   }
-  for (const Reply::Type type : std::span(reply.item_types).subspan(keys ? 1 : 2)) {
+  for (const Reply::Type type : std::span(reply.item_types).first(size).subspan(keys ? 1 : 2)) {
     if (type != Reply::Type::bulk && !(keys && type == Reply::Type::nil)) malformed();
   }
 }
@@ -46,12 +46,11 @@ Reading to_reading(const Reply& reply, RemoteReads::Scratch& scratch, std::strin
   if (reply.is_error()) return to_refusal(reply, reason);
   const std::uint64_t sequence = reply.number_at(0);
   if (sequence < scratch.numbers.front()) malformed();
-  require_shape(reply, scratch);
-  if (!scratch.pattern.empty() &&
-      (reply.items.size() % 2 != 0 || (reply.number_at(1) != 0 && reply.items.size() == 2)))
-    malformed();
-  const auto items = std::span(reply.items).subspan(1);
-  return {.sequence = sequence, .values = scratch.values.copy(items)};
+  const auto [size, age_us] = split_age(reply, 1 + scratch.keys.value_or(1));
+  require_shape(reply, size, scratch);
+  if (!scratch.pattern.empty() && (size % 2 != 0 || (reply.number_at(1) != 0 && size == 2))) malformed();
+  const auto items = std::span(reply.items).first(size).subspan(1);
+  return {.age_us = age_us, .sequence = sequence, .values = scratch.values.copy(items)};
 }
 
 }  // namespace

@@ -188,6 +188,9 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
     }
   }
   connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
+  connection->call({"CLIENT", "AGES"});
+  if (options_.max_age != 0us)
+    connection->call({"MAXAGE", std::to_string(std::max(options_.max_age, 1us).count())});
   if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
   return exchange(attempt, timeout, scratch, reason);
 }

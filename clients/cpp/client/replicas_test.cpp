@@ -153,10 +153,28 @@ TEST(Client, ServesNoReplyOfAnotherShape) {
     EXPECT_EQ(client.read({"a"}).sequence, 4);
   }
   for (const char* odd :
-       {"*1\r\n:4", "*2\r\n:4\r\n$1\r\n0", "*3\r\n:4\r\n:0\r\n$-1", "*3\r\n:4\r\n:0\r\n:7"}) {
+       {"*1\r\n:4", "*2\r\n:4\r\n$1\r\n0", "*3\r\n:4\r\n:0\r\n$-1", "*4\r\n:4\r\n:0\r\n:7\r\n:250"}) {
     ScriptedNode node({odd});
     EXPECT_THROW((void)Client(options({node.server()})).list("", 0), Error) << odd;
   }
+}
+
+TEST(Client, GivesTheAgeThatEndsAReplyAndSendsItsOwnLimit) {
+  ScriptedNode node({"+OK", "*3\r\n:4\r\n$-1\r\n:250", "*4\r\n:4\r\n:0\r\n$1\r\na\r\n:251",
+                     "*3\r\n:4\r\n:0\r\n:252", "*3\r\n:4\r\n$-1\r\n:253", "-STALE max_age 2001"});
+  ClientOptions settings = options({node.server()});
+  settings.max_age = 2ms;
+  Client client(settings);
+  EXPECT_EQ(client.read({"a"}).age_us, 250);
+  const Listing page = client.list("", 0);
+  EXPECT_EQ(page.age_us, 251);
+  EXPECT_EQ(page.values.size(), 1);
+  EXPECT_EQ(client.find("?", {"a"}).age_us, 252);
+  const Range range{"a"};
+  const Query query{{&range, 1}};
+  EXPECT_EQ(client.read_batch({&query, 1}).front().age_us, 253);
+  EXPECT_EQ(client.read({"a"}).reason, kMaxAge);
+  EXPECT_EQ(node.heard().front(), "MAXAGE 2000");
 }
 
 TEST(Client, AReplyOutOfTurnAnswersNoLaterRead) {

@@ -28,7 +28,8 @@ inline bool is_plausible(const frame::Message& message) {
   using frame::Kind;
   if (message.sender >= kMaxNodes || message.head<Epoch>().value >= kLargestNumber) return false;
   return message.sender < kVoters || message.kind == Kind::nack || message.kind == Kind::flow_report ||
-         message.kind == Kind::probe || message.kind == Kind::ping || message.kind == Kind::vote;
+         message.kind == Kind::probe || message.kind == Kind::ping || message.kind == Kind::vote ||
+         message.kind == Kind::inquiry;
 }
 
 inline repair::Arrival arrival_of(const frame::Message& message) {

@@ -23,14 +23,22 @@ void Quorum::on_confirm(Instant now, NodeId node, const Confirm& confirm, bool f
   applied_ = std::max(applied_, confirm.applied);
   if (!confirm.joined) return;
   standby.joined = true;
-  standby.stamp = std::max(standby.stamp, confirm.stamp);
+  stamps_[node].add({confirm.stamp, standby.received});
   standby.disagrees = confirm.disagrees;
   standby.agrees = confirm.agrees;
+}
+
+freshness::Stamp Quorum::vouched(Position committed, std::size_t count) {
+  for (NodeId node = 0; node < kVoters; node++) {
+    while (const auto stamp = stamps_[node].take(committed)) standbys_[node].stamp = *stamp;
+  }
+  return reached(&Standby::stamp, count);
 }
 
 void Quorum::reseat(Instant now, NodeId node, Incarnation incarnation, Position named_at) {
   taken_seats_ = taken_seats_ + is_vacancy(standbys_[node].incarnation) - is_vacancy(incarnation);
   require(taken_seats_ >= kMajority - 1, "at most two seats are vacant");
+  stamps_[node] = {};
   standbys_[node] = {
       .incarnation = incarnation, .named_at = named_at, .heard = now, .counted = Instant::min()};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "freshness/proof.hpp"
 #include "log/record.hpp"
 #include "replication/messages.hpp"
 
@@ -15,11 +16,11 @@ class Quorum {
     Incarnation incarnation;
     Position named_at;  // The end of the record that gave it the seat, if this primary wrote one.
     Position received, synced, agreed;
-    freshness::Stamp stamp;
-    Instant heard;          // At all.
-    Instant counted;        // In a confirmation that counts.
-    Instant reached;        // With a newer stamp, which shows that broadcasts reach it.
-    freshness::Stamp seen;  // That stamp, joined or not.
+    freshness::Stamp stamp;  // The newest that it confirmed while it held only what is now committed.
+    Instant heard;           // At all.
+    Instant counted;         // In a confirmation that counts.
+    Instant reached;         // With a newer stamp, which shows that broadcasts reach it.
+    freshness::Stamp seen;   // That stamp, joined or not.
     bool joined = false;
     bool disagrees = false, agrees = false;
   };
@@ -47,6 +48,10 @@ class Quorum {
     return values[std::min(count, taken_seats_) - 1];
   }
 
+  // The newest stamp that `count` standbys confirmed while they held no more than `committed`. Other nodes
+  // may apply what three standbys have confirmed, before this primary has heard them: see VotersWord.
+  freshness::Stamp vouched(Position committed, std::size_t count);
+
   // The most that any standby has applied to a table that agreed with the primary's.
   Position applied() const { return applied_; }
 
@@ -58,7 +63,8 @@ class Quorum {
  private:
   NodeId primary_;
   std::array<Standby, kVoters> standbys_;
-  std::size_t taken_seats_ = kVoters - 1;  // Of standbys.
+  std::array<freshness::WaitingMarks, kVoters> stamps_;  // Each with what its standby then held.
+  std::size_t taken_seats_ = kVoters - 1;                // Of standbys.
   Position applied_;
 };
 

@@ -11,6 +11,9 @@ namespace tidecast::replication {
 // A proof may be three heartbeats old before the next comes, and must still be within site::longest_proof().
 constexpr Duration kSlowestHeartbeat = 50ms;
 
+// The voters' word keeps reads going for no longer than this after the primary's last proof.
+constexpr Duration kLongestSilence = 25ms;
+
 // The defaults suit a segment with round trips of tens of microseconds. Only `staleness` bears on answers.
 struct Timers {
   Duration staleness = 1ms;         // A read reflects every write applied longer ago than this.
@@ -85,6 +88,22 @@ struct Timers {
   // For how long a node's report is taken to hold, and one that it sent to everyone.
   Duration report_life() const { return 2 * probe; }
   Duration lonely_report_life() const { return 3 * lonely_probe(); }
+
+  // The voters' word.
+
+  // A primary that has sent nothing for this long is silent.
+  Duration silence() const { return heartbeat * 5 / 2; }
+  // A node then asks with this much left of its deadline,
+  Duration inquiry_lead() const { return staleness * 3 / 5; }
+  // and no more often than this. In a crowd it grows, so that a voter gets at most 50 in a heartbeat.
+  Duration inquiry_gap(std::size_t plain_replicas) const {
+    return std::max(staleness * 3 / 10, heartbeat * static_cast<int>(plain_replicas) / 50);
+  }
+  // Between a voter's answers.
+  Duration testimony_gap() const { return std::min(staleness / 16, heartbeat); }
+  // Between one node's greeting and the next node's, and between one node's own.
+  Duration greeting_slot() const { return heartbeat / 4; }
+  Duration greeting() const { return 10 * probe; }
 
   // A node's own turns.
 

@@ -8,7 +8,7 @@ namespace {
 // The fields that only rise while a node runs, besides waits and busy times. Every other number is a gauge.
 constexpr std::string_view kCounters =
     " reads_served reads_refused connections_rejected connections_evicted auth_failures failed_guards"
-    " damaged_requests"
+    " damaged_requests inquiries proofs_by_voters"
     " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent"
     " frames_retransmitted parity_frames send_drops stalls clock_faults health_handovers failovers"
     " flow_reports feed_replies feed_refusals feed_sent_bytes feed_history_bytes"

@@ -188,6 +188,8 @@ resp::Fields Vitals::info(NodeId own) const {
                {"parity_frames", counters.parity_frames},
                {"repair_requests_received", counters.repair_requests_received},
                {"probes_answered", counters.probes_answered},
+               {"inquiries", counters.inquiries},
+               {"proofs_by_voters", counters.proofs_by_voters},
                {"hash_mismatches", counters.hash_mismatches},
                {"old_epoch_frames", counters.old_epoch_frames},
                {"malformed_frames", rejections.malformed + counters.malformed_messages},

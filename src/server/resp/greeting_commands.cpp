@@ -123,6 +123,10 @@ Wait Session::client(Words words) {
     asked_for_raw_ = true;
     return reply_ok();
   }
+  if (is(words[1], "AGES") && words.size() == 2) {
+    ages_.show();
+    return reply_ok();
+  }
   if (is(words[1], "GUARDSEQ") && words.size() == 2) {
     replies_.numbers_guards = true;
     return reply_ok();
@@ -136,8 +140,10 @@ Wait Session::client(Words words) {
     out.array(scope_.writable.size());
     for (const std::string& prefix : scope_.writable) out.bulk(prefix);
   } else {
-    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, RAW, GUARDSEQ or WRITABLE",
-         quote(words[1]));
+    fail(
+        "ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, RAW, AGES, GUARDSEQ or "
+        "WRITABLE",
+        quote(words[1]));
   }
   return Wait::nothing;
 }

@@ -127,51 +127,56 @@ std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   return fmt::format("BEHIND this node has not reached {}", wanted);
 }
 
+// A read's reply ends with it, if the connection has asked for that.
+using Age = std::optional<std::uint64_t>;
+
 // `parts` divides the values among the commands of a transaction, and is empty for a lone read. `put` encodes
 // the value with a given index. It calls `flush` after each value, and at the end.
-void encode_with(auto put, const Reading& reading, std::span<const std::uint16_t> parts, Encoder& out,
-                 auto flush) {
+void encode_with(auto put, const Reading& reading, Age age, std::span<const std::uint16_t> parts,
+                 Encoder& out, auto flush) {
   std::size_t next = 0;
   const auto encode_part = [&](std::size_t count) {
-    out.array(1 + count);
+    out.array(1 + count + age.has_value());
     out.integer(reading.sequence.value);
     for (; count > 0; --count) {
       put(next++);
       flush();
     }
+    if (age) out.integer(*age);
   };
   parts.empty() ? encode_part(reading.values.size()) : out.array(parts.size());
   for (const std::size_t count : parts) count == 0 ? out.status("OK") : encode_part(count);
   flush();
 }
 
-void encode_raw(const Reading& reading, std::span<const std::uint16_t> parts, Encoder out, auto flush) {
+void encode_raw(const Reading& reading, Age age, std::span<const std::uint16_t> parts, Encoder out,
+                auto flush) {
   const auto put = [&, values = reading.values](std::size_t at) {
     values[at] ? out.bulk(*values[at]) : out.nil();
   };
-  encode_with(put, reading, parts, out, flush);
+  encode_with(put, reading, age, parts, out, flush);
 }
 
 // The reading has the version of `known` after the values of `ranges`.
-void encode_plain(Reading reading, const layouts::Layouts& known, Reader::Ranges ranges,
+void encode_plain(Reading reading, Age age, const layouts::Layouts& known, Reader::Ranges ranges,
                   std::span<const std::uint16_t> parts, auto get_encoder, auto flush) {
   const plain::Values shown(known, reading.sequence.value);
   reading.values = reading.values.first(ranges.size());
   for (std::size_t at = 0; at < ranges.size(); ++at) shown.check(ranges[at], reading.values[at]);
   Encoder out = get_encoder();
-  encode_with([&](std::size_t at) { shown.encode(ranges[at], reading.values[at], out); }, reading, parts, out,
-              flush);
+  encode_with([&](std::size_t at) { shown.encode(ranges[at], reading.values[at], out); }, reading, age, parts,
+              out, flush);
 }
 
 // With no layouts it gives stored bytes.
-void encode(const GroupPage& page, const layouts::Layouts* known, auto get_encoder, auto flush) {
+void encode(const GroupPage& page, Age age, const layouts::Layouts* known, auto get_encoder, auto flush) {
   const auto shown = known ? std::optional(plain::Values(*known, page.sequence.value)) : std::nullopt;
   for (std::size_t at = 0; shown && at < page.keys.size(); ++at) {
     plain::check_key(page.keys[at]);
     shown->check({page.keys[at]}, page.values[at]);
   }
   Encoder out = get_encoder();
-  out.array(2 + 2 * page.keys.size());
+  out.array(2 + 2 * page.keys.size() + age.has_value());
   out.integer(page.sequence.value);
   out.integer(page.cursor.empty() ? 0 : 1);
   for (std::size_t at = 0; at < page.keys.size(); ++at) {
@@ -179,12 +184,13 @@ void encode(const GroupPage& page, const layouts::Layouts* known, auto get_encod
     shown ? shown->encode({page.keys[at]}, page.values[at], out) : out.bulk(page.values[at].value_or(""));
     flush();
   }
+  if (age) out.integer(*age);
   flush();
 }
 
 // At most.
 std::size_t encoded_size(const GroupPage& page) {
-  std::size_t size = Encoder::kMostFraming * (3 + 2 * page.keys.size());
+  std::size_t size = Encoder::kMostFraming * (4 + 2 * page.keys.size());
   for (std::size_t at = 0; at < page.keys.size(); ++at)
     size += page.keys[at].size() + page.values[at].value_or("").size();
   return size;
@@ -203,6 +209,9 @@ struct LargeRead {
   std::size_t most_bytes = 0;            // Of its page, which may have grown since it was measured.
   std::shared_ptr<const layouts::Layouts> known;  // For a plain connection.
   layouts::Version version{};
+  Ages ages{};
+
+  Age age_of(const Reading& reading) const { return ages.is_shown() ? Age(reading.age_us) : std::nullopt; }
 
   // No failure here is the request's fault, so another node may serve it. The file is missing while the node
   // makes it again, and is no table if it has been cut short.
@@ -242,6 +251,7 @@ struct LargeRead {
   std::optional<std::uint64_t> operator()(const Sink& sink, const std::stop_token& stop) {
     for (std::size_t at = 0; at < ranges.size(); ++at) ranges[at].key = keys[at];
     Reader reader = open_table();
+    reader.set_max_age(ages.limit());
     Memory memory(SIZE_MAX);
     ByteQueue encoded(memory);
     const auto flush = [&] {
@@ -261,14 +271,16 @@ struct LargeRead {
         check_version(read_patiently(
             reader, stop, [&] { return reader.read_ranges_after(page.sequence, {layouts::kVersionRange}); }));
       }
-      encode(page, known.get(), get_encoder, flush);
+      encode(page, age_of(page), known.get(), get_encoder, flush);
     } else if (known) {
       ranges.push_back(layouts::kVersionRange);
       const Reading reading = read_patiently(reader, stop, read_ranges);
       check_version(reading);
-      encode_plain(reading, *known, std::span(ranges).first(keys.size()), parts, get_encoder, flush);
+      encode_plain(reading, age_of(reading), *known, std::span(ranges).first(keys.size()), parts, get_encoder,
+                   flush);
     } else {
-      encode_raw(read_patiently(reader, stop, read_ranges), parts, get_encoder(), flush);
+      const Reading reading = read_patiently(reader, stop, read_ranges);
+      encode_raw(reading, age_of(reading), parts, get_encoder(), flush);
     }
     return std::nullopt;
   }
@@ -327,7 +339,7 @@ Wait Session::serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<
     for (const Range& range : ranges) names_size += shown.overhead(range.key);
   }
 
-  std::size_t size = Encoder::kMostFraming * (ranges.size() + 2 * parts.size() + 2);
+  std::size_t size = Encoder::kMostFraming * (ranges.size() + 3 * parts.size() + 3);
   std::size_t left_out = 0;  // At most.
   for (std::size_t at = 0; at < ranges.size(); ++at) {
     const std::size_t copied = reading.values[at].value_or("").size();
@@ -341,8 +353,8 @@ Wait Session::serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<
   if (is_large) return start_large_read(reading.sequence, ranges, parts, size);
 
   const auto get_encoder = [&] { return encoder_with_room(size); };
-  is_plain ? encode_plain(reading, context_.names.layouts(), ranges, parts, get_encoder, [] {})
-           : encode_raw(reading, parts, get_encoder(), [] {});
+  is_plain ? encode_plain(reading, ages_.shown(), context_.names.layouts(), ranges, parts, get_encoder, [] {})
+           : encode_raw(reading, ages_.shown(), parts, get_encoder(), [] {});
   ++context_.reads_served;
   return size < kLongReply ? Wait::nothing : Wait::turn;
 }
@@ -356,6 +368,7 @@ Wait Session::start_large_read(SequenceNumber after, Reader::Ranges ranges,
                 {parts.begin(), parts.end()},
                 {ranges.begin(), ranges.end()},
                 {}};
+  job.ages = ages_;
   for (const Range& range : ranges) job.keys.emplace_back(range.key);
   if (!is_raw()) job.show_plain(context_.names);
   launch(std::move(job), BackgroundCommand::Output::encoded);
@@ -396,8 +409,8 @@ auto Session::try_or_park(Try attempt) {
 }
 
 Reading Session::read_table(SequenceNumber after, Reader::Ranges ranges) {
-  if (!is_confirmed()) [[unlikely]]
-    return unconfirmed();
+  if (!admits_read()) [[unlikely]]
+    return unadmitted();
   // A read may wait for its number through many tries, so those copy nothing.
   if (after != 0 && after > context_.table.header().applied) [[unlikely]] {
     if (const Reading early = context_.reader.read_after(after, Words{}); !early) return early;
@@ -452,9 +465,10 @@ Wait Session::serve_integers(SequenceNumber after, Words words) {
   for (const tidecast::Field& field : fields) check_integer(context_.names.layouts(), field);
 
   Encoder out = replies_.next();
-  out.array(1 + fields.size());
+  out.array(1 + fields.size() + ages_.is_shown());
   out.integer(reading.sequence.value);
   for (const FieldValue& value : reading.fields) value ? plain::encode_integer(value.number, out) : out.nil();
+  if (const Age age = ages_.shown()) out.integer(*age);
   ++context_.reads_served;
   return Wait::nothing;
 }
@@ -468,7 +482,7 @@ Wait Session::list(Words words) {
   const SequenceNumber after = words.size() > 3 ? to_sequence(words[3]) : SequenceNumber();
   // Before the page, all of which is then no older.
   const std::uint64_t wanted = std::max(after.value, replies_.last_written());
-  if (!is_confirmed()) return refuse_read(unconfirmed(), wanted);
+  if (!admits_read()) return refuse_read(unadmitted(), wanted);
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
     return refuse_read(now, wanted);
   const Listing page = !waiting_read_ && context_.table.header().decided == 0
@@ -484,15 +498,16 @@ Wait Session::list(Words words) {
   if (!is_raw()) {
     for (const auto& key : page.values) plain::check_key(key.value_or(""));
   }
-  std::size_t size = 6 * Encoder::kMostFraming;  // With the cursor's digits.
+  std::size_t size = 7 * Encoder::kMostFraming;  // With the cursor's digits.
   for (const auto& key : page.values) size += Encoder::kMostFraming + key.value_or("").size();
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
 
   Encoder out = replies_.next();
-  out.array(2 + page.values.size());
+  out.array(2 + page.values.size() + ages_.is_shown());
   out.integer(page.sequence.value);
   page.cursor ? out.bulk(to_word(page.cursor)) : out.integer(0);
   for (const auto& key : page.values) out.bulk(key.value_or(""));
+  if (const Age age = ages_.shown()) out.integer(*age);
   ++context_.reads_served;
   return Wait::turn;
 }
@@ -501,7 +516,7 @@ Wait Session::find(Words words) {
   groups::PageEnd from;
   groups::Search search = parse_search(words.subspan(1), scope_, from);
   const std::uint64_t wanted = std::max({search.after.value, from.sequence.value, replies_.last_written()});
-  if (!is_confirmed()) return refuse_read(unconfirmed(), wanted);
+  if (!admits_read()) return refuse_read(unadmitted(), wanted);
   std::size_t left_out = 0;
   GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {
     const GroupPage found = read.find(Clock::now(), has_waited, search);
@@ -530,14 +545,16 @@ Wait Session::find(Words words) {
                   .patience = patience_.left(),
                   .resp3 = replies_.resp3,
                   .search = std::move(search),
-                  .most_bytes = size};
+                  .most_bytes = size,
+                  .ages = ages_};
     if (!is_raw()) job.show_plain(context_.names);
     launch(std::move(job), BackgroundCommand::Output::encoded);
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;
   }
   encode(
-      page, is_raw() ? nullptr : &context_.names.layouts(), [&] { return encoder_with_room(size); }, [] {});
+      page, ages_.shown(), is_raw() ? nullptr : &context_.names.layouts(),
+      [&] { return encoder_with_room(size); }, [] {});
   ++context_.reads_served;
   return size < kLongReply ? after_read(context_) : Wait::turn;
 }
@@ -553,6 +570,11 @@ void Session::require_raw(std::string_view command) const {
 
 Wait Session::patience(Words words) {
   patience_ = Patience(to_number(words[1], "patience, in microseconds,", 0, 60s / 1us) * 1us);
+  return reply_ok();
+}
+
+Wait Session::max_age(Words words) {
+  ages_.set_limit(to_number(words[1], "an age, in microseconds,", 0, INT64_MAX));
   return reply_ok();
 }
 

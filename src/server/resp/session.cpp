@@ -102,6 +102,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
        " [ADOPT] pattern name type [size] ..., or LAYOUT DROP pattern"},
       {"LAYOUTS", &Session::list_layouts, Role::read, Command::after_all, 1, 1, ""},
       {"PATIENCE", &Session::patience, Role::read, Command::alone, 2, 2, " microseconds"},
+      {"MAXAGE", &Session::max_age, Role::read, Command::alone, 2, 2, " microseconds"},
       {"PING", &Session::ping, Role::read, Command::alone, 1, 2, " [message]"},
       {"ECHO", &Session::ping, Role::read, Command::alone, 2, 2, " message"},
       {"HELLO", &Session::hello, Role::none, Command::alone, 1, 7,

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "resp/ages.hpp"
 #include "resp/arrival.hpp"
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
@@ -36,6 +37,7 @@ class Session {
   // Reads that arrive from now on get a fresh allowance of patience.
   void renew_patience() {
     patience_.renew();
+    ages_.on_requests();
     if (context_.services.config.timers.confirm_reads) received_at_ = Clock::now();
   }
   // A read has waited that long, and end_patience() would have it refused.
@@ -99,6 +101,7 @@ class Session {
   Wait list(Words words);
   Wait find(Words words);
   Wait patience(Words words);
+  Wait max_age(Words words);
   Wait multi(Words words);
   Wait exec(Words words);
   Wait discard(Words words);
@@ -172,6 +175,9 @@ class Session {
   void end_waiting_read();
   bool is_confirmed() const { return context_.table.header().confirms(received_at_); }
   Reading unconfirmed() const { return table::Viewer::stale(context_.table, table::Viewer::kUnconfirmed); }
+  // Before each try at a read. If it is false, unadmitted() says why.
+  bool admits_read() { return ages_.admits(context_.table) && is_confirmed(); }
+  Reading unadmitted() const { return ages_.is_too_old() ? ages_.refusal(context_.table) : unconfirmed(); }
   bool may_await_confirmation() const {
     return Clock::now() < received_at_ + context_.services.config.timers.staleness;
   }
@@ -200,6 +206,7 @@ class Session {
   const Address peer_;
   std::optional<Instant> state_wanted_;
   Patience patience_;
+  Ages ages_;
   Instant received_at_ = Instant::min();  // Its last requests, if the node confirms reads.
   Grant grant_;
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.

@@ -212,6 +212,7 @@ TEST_F(Damage, AnyFieldOfTheHeaderThatCanMisleadIsFoundAndWrittenAgain) {
                                                         {offsetof(Header, stride), 8},
                                                         {offsetof(Header, stride_inverted), 8},
                                                         {offsetof(Header, deadline_ns), 16},
+                                                        {offsetof(Header, proven_ns), 8},
                                                         {offsetof(Header, applied), 16},
                                                         {offsetof(Header, last_discarded), 16},
                                                         {offsetof(Header, condition), 1},

@@ -20,7 +20,8 @@ void Publisher::set_last_discarded(Sequence last) {
 void Publisher::serve_until(Instant deadline, Instant proven) {
   const std::int64_t deadline_ns = deadline.time_since_epoch().count();
   deadline_ns_.store(deadline_ns, std::memory_order_relaxed);
-  storage_.header().proven_ns.store(proven.time_since_epoch().count(), std::memory_order_relaxed);
+  storage_.header().proven_ns.store(proven_ns_ = proven.time_since_epoch().count(),
+                                    std::memory_order_release);
   storage_.header().deadline_ns.store(deadline_ns, std::memory_order_release);
 }
 
@@ -42,7 +43,8 @@ bool Publisher::has_sound_header() const {
   return storage_.has_its_fixtures() && shown >= applied_ && shown <= allowed_ &&
          header.last_discarded == last_discarded_.value && header.deadline_ns == deadline_ns_ &&
          header.book == book_.value && header.unconfirmed_ns == unconfirmed_ns_ &&
-         header.hold_marker == hold_marker_ && header.condition == condition_;
+         header.hold_marker == hold_marker_ && header.condition == condition_ &&
+         (header.proven_ns == proven_ns_ || deadline_ns_ == 0);
 }
 
 void Publisher::rewrite_header(Condition condition) {

@@ -44,7 +44,7 @@ class Publisher {
   }
   bool has_allowed_more() const { return allowed_ > applied_; }
 
-  // Reads that begin before `deadline` are served. `proven` is when the state was last known to be current.
+  // Reads that begin before `deadline` are served. `proven` is when a primary last showed it to be current.
   void serve_until(Instant deadline, Instant proven);
   // From the first call on, a read that begins at `asked` or later waits for another.
   void confirm_before(Instant asked) {
@@ -78,7 +78,7 @@ class Publisher {
   ClusterId book_;
   std::optional<Totals> totals_;
   std::atomic<std::int64_t> deadline_ns_ = 0;
-  std::int64_t unconfirmed_ns_ = 0;
+  std::int64_t proven_ns_ = 0, unconfirmed_ns_ = 0;
   std::uint64_t hold_marker_ = 0;
   Condition condition_ = Condition::starting;
 };

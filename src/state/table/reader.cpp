@@ -31,8 +31,11 @@ Reading Reader::read_after(SequenceNumber sequence, Keys keys) {
   State::Waiting waiting{Clock::now()};
   table::Viewer& viewer = state_->next_viewer();
   Reading reading = viewer.read(state_->admit(waiting), sequence, keys);
-  if (!state_->is_served(reading)) [[unlikely]]
+  if (state_->is_served(reading)) [[likely]] {
+    state_->stamp(reading);
+  } else {
     state_->persist(reading, waiting, [&](Instant now) { return viewer.retry(now); });
+  }
   return reading;
 }
 
@@ -48,9 +51,13 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
   // Before any wait, since a move to another table would leave these looking served.
   if (!state_->table->shares_our_clock()) [[unlikely]]
     std::ranges::fill(readings, State::kOtherClock);
+  const std::uint64_t first_age_us = state_->age_us;
   for (std::size_t at = 0; at < readings.size(); ++at) {
-    if (!readings[at]) [[unlikely]]
+    if (readings[at]) [[likely]] {
+      readings[at].age_us = first_age_us;
+    } else {
       state_->persist(readings[at], waiting, [&](Instant now) { return viewer.retry(now, at); });
+    }
   }
   return readings;
 }
@@ -82,6 +89,10 @@ void Reader::prefetch_ranges(Ranges ranges) { state_->announce(ranges); }
 
 void Reader::set_patience(std::chrono::microseconds patience) {
   state_->patience = std::clamp<std::chrono::microseconds>(patience, 0us, 24h);
+}
+
+void Reader::set_max_age(std::chrono::microseconds age) {
+  state_->max_age_us = age == 0us ? UINT64_MAX : std::max(age, 0us).count();
 }
 
 }  // namespace tidecast

@@ -78,12 +78,15 @@ struct Reader::State {
   bool is_served(const Reading& reading) const { return reading && table->shares_our_clock(); }
 
   // Before each try, which takes the result for `now`. The node's own readers leave this to their sessions.
-  Instant admit(const Waiting& waiting, Instant now) const {
+  Instant admit(const Waiting& waiting, Instant now) {
+    age_us = table::Viewer::age_us(table->view(), waiting.start);
     const bool may_try =
         table->view().header().confirms(waiting.start) || shadow || await_confirmation(waiting.start);
-    return may_try ? now : table::Viewer::kUnconfirmed;
+    return may_try && age_us <= max_age_us ? now : table::Viewer::kUnconfirmed;
   }
-  Instant admit(const Waiting& waiting) const { return admit(waiting, waiting.start); }
+  Instant admit(const Waiting& waiting) { return admit(waiting, waiting.start); }
+  // After a try that was served.
+  void stamp(Reading& reading) const { reading.age_us = age_us; }
 
   // For as long as the staleness bound, whatever the patience.
   [[gnu::noinline]] bool await_confirmation(Instant start) const {
@@ -102,6 +105,9 @@ struct Reader::State {
   void persist(Result& reading, Waiting& waiting, Retry retry) {
     const std::uint64_t work_before = work();
     for (bool has_retried = false;; has_retried = true) {
+      if (reading) stamp(reading);
+      if (reading.refusal == Refusal::stale && age_us > max_age_us)
+        static_cast<Reading&>(reading) = table::Viewer::too_old(view(), Clock::now(), age_us);
       if (reading.refusal == Refusal::stale && table->has_let_go())
         reading.reason = table::name(table->last_condition());
       if (!table->shares_our_clock()) static_cast<Reading&>(reading) = kOtherClock;
@@ -144,7 +150,8 @@ struct Reader::State {
   struct Finding;
   std::shared_ptr<Finding> finding;  // From the first find() on.
   Duration patience = 1ms;
-  std::uint64_t most_spun_work = UINT64_MAX;  // By one read, beyond its patience.
+  std::uint64_t age_us = 0, max_age_us = UINT64_MAX;  // The first is that of the last try.
+  std::uint64_t most_spun_work = UINT64_MAX;          // By one read, beyond its patience.
   Instant next_look;
 };
 
