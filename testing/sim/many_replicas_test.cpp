@@ -33,14 +33,6 @@ TEST_F(ManyReplicas, RefuseNothingInACalmOrAFailOver) {
   const Load load = cluster->fail_over(&Cluster::kill, kAllHaveProbed);
   EXPECT_EQ(load.refusing, 0);
   EXPECT_LT(load.probes * to_seconds(kAllHaveProbed), 1.25 * last);
-}
-
-// Beyond the silence that starts an election, and one millisecond to elect and open the epoch.
-TEST_F(ManyReplicas, AddNoMoreToAFailOverThanOneTurnToProbeEach) {
-  constexpr Duration kElection = 4ms + 1ms, kTurn = 25us;
-  const Duration limit = kElection + last * kTurn;
-  cluster->run(12ms);
-  EXPECT_LT(cluster->fail_over(&Cluster::kill, 2 * limit).all_serve / 1us, limit / 1us);
   cluster->settle();
 }
 

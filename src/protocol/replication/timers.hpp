@@ -37,10 +37,10 @@ struct Timers {
   // where a hypervisor may hold a node's clock. See journal/pings.md.
   bool confirm_reads = false;
 
-  // A primary that stalls has stopped all reads already, and an election takes only two syncs. So a node that
-  // polls on a core of its own waits little longer than that. Any other may be kept from running for longer.
+  // A node that polls on a core of its own waits out nearly all stalls of a primary, and still leaves time
+  // for an election within kLongestSilence. Any other may be kept from running for longer.
   void set_failover(bool has_own_core) {
-    failover = has_own_core ? std::min(std::max(election * 4 / 25, 40 * heartbeat), election) : election;
+    failover = has_own_core ? std::min(std::max(election * 12 / 25, 40 * heartbeat), election) : election;
   }
 
   // How far the log may run ahead of the standbys' disks. An opening waits behind that, so it is what a disk

@@ -75,8 +75,8 @@ TEST_F(Settings, OnlyANodeThatSpinsOnACoreOfItsOwnFailsOverSoonerThanAnElectionT
   const std::string polling = "idle = 'spin'\ncore = 0\n";
   for (const char* other : {"", "core = 0\n", "idle = 'spin'\n", "idle = 'yield'\ncore = 0\n"})
     EXPECT_EQ(failover(other), 25ms) << other;
-  EXPECT_EQ(failover(polling), 4ms);
-  EXPECT_EQ(failover(polling + "[timers]\nelection = '2s'\n"), 320ms);
+  EXPECT_EQ(failover(polling), 12ms);
+  EXPECT_EQ(failover(polling + "[timers]\nelection = '2s'\n"), 960ms);
   EXPECT_EQ(failover(polling + "[timers]\nheartbeat = '500us'\n"), 20ms);
 }
 
