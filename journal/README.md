@@ -70,6 +70,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [last-call.md](last-call.md) | How does a running node keep old copies of folders from winning an election? |
 | [witness.md](witness.md) | How does a replica that has crashed still notice old copies of folders? |
 | [holds-that-show.md](holds-that-show.md) | What can a guest learn of its own pauses, migrations and snapshots, and what should one do that learns nothing? |
+| [voters-word.md](voters-word.md) | How do reads go on while the primary is silent, and how long should a standby then wait? |
 | [pings.md](pings.md) | How short can the window of a held clock be, and what does closing it cost? |
 
 ## The table and its writes

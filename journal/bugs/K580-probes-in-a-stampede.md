@@ -16,12 +16,12 @@ All probed at once, so most probes waited too long to bound the primary's clock.
 
 ## Fix
 
-Plain replicas take turns, which ends the stampede. It stays open, since the time until all serve still grows: 5.8, 11.7 and 29 ms with 64, 300 and 1,000 replicas.
+Plain replicas take turns, which ends the stampede. All then served after 5.8, 11.7 and 29 ms with 64, 300 and 1,000 replicas.
+[The voters' word](../voters-word.md) now covers that time, and 400 replicas refused nothing. It stays open, since 512 refused 3% of their reads in the 40 ms after the fault.
 
 ## Test
 
-`ManyReplicas.RefuseNothingInACalmAndFailOverNearlyAsSoonAsAFew` limits the probes. Its limit on the time, 1.5 times that of 64 replicas, is expected to fail.
-`ManyReplicas.AddNoMoreToAFailOverThanOneTurnToProbeEach` holds what is reached.
+`ManyReplicas.RefuseNothingInACalmOrAFailOver` limits the probes, and allows no refusal among 256. `VeryManyReplicas.RefuseNothingInAFailOver` is expected to fail among 600.
 
 ## Cost
 

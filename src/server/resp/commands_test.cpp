@@ -197,6 +197,32 @@ TEST_F(Commands, AParkedReadBlocksNobodyAndIsServedWhenItsNumberComes) {
   waiting.expect("", "*2\r\n:1\r\n$1\r\nv\r\n+PONG\r\n");
 }
 
+TEST_F(Commands, ReadsEndWithTheirAgeAndKeepToTheConnectionsLimit) {
+  const TestClient client = connect();
+  node->declare({"n:? INT"});
+  const std::string large(200'000, 'v');
+  client.expect(request({"PUT", "large", large}), ":1\r\n");
+  node->change([](table::Table& table) { table.serve_until(Clock::now() + 1h, Clock::now() - 20ms); });
+  client.expect("CLIENT AGES\n", "+OK\r\n");
+  const auto expect_age_after = [&](const std::string& sent, const std::string& reply) {
+    client.expect(sent, reply);
+    EXPECT_THAT(std::stoll(client.line().substr(1)) * 1us, testing::AllOf(testing::Ge(20ms), testing::Lt(10min)));
+  };
+  expect_age_after("READ k\n", "*3\r\n:1\r\n$-1\r\n");
+  expect_age_after("READINT n:1 0\n", "*3\r\n:1\r\n$-1\r\n");
+  expect_age_after("MULTI\nREAD k\nEXEC\n", "+OK\r\n+QUEUED\r\n*1\r\n*3\r\n:1\r\n$-1\r\n");
+  expect_age_after("READ k k k k k large\n",
+                   "*8\r\n:1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$200000\r\n" + large + "\r\n");
+
+  client.expect("MAXAGE 19000\n", "+OK\r\n");
+  for (const char* read : {"READ k\n", "READINT n:1 0\n", "LIST k 0\n", "FIND n:? 1\n"})
+    EXPECT_THAT(client.ask(read), StartsWith("-STALE max_age ")) << read;
+  connect().expect("READ k\n", "*2\r\n:1\r\n$-1\r\n");
+  client.expect("MAXAGE 0\n", "+OK\r\n");
+  expect_age_after("READ k\n", "*3\r\n:1\r\n$-1\r\n");
+  EXPECT_THAT(client.ask("MAXAGE -1\n"), StartsWith("-ERR"));
+}
+
 TEST_F(Commands, RefusalsAreNamedAndCounted) {
   const TestClient client = connect();
   node->change([](table::Table& table) {

@@ -212,6 +212,36 @@ TEST_F(ReaderTest, NamesEachRefusal) {
   EXPECT_TRUE(reading.values.empty());
 }
 
+TEST_F(ReaderTest, ShowsTheAgeOfThePrimarysProofAndRefusesBeyondItsOwnLimit) {
+  Table table(file, kCapacity);
+  write(table, "k", "v");
+  table.serve_until(Clock::now() + 1h, Clock::now() - 20ms);
+  Reader reader = Reader::open(file);
+  const Range range{"k"};
+  const std::array queries{Query{{&range, 1}}, Query{}};
+  const auto read_each_way = [&] {
+    return std::array<Reading, 4>{reader.read({"k"}), reader.read_batch(queries).back(), reader.list("", 0),
+                                  reader.read_records({"k"})};
+  };
+  const auto expect = [&](std::string_view reason) {
+    for (const Reading& reading : read_each_way()) {
+      EXPECT_EQ(reading.reason, reason);
+      EXPECT_EQ(reading.refusal, reason.empty() ? Refusal::none : Refusal::stale);
+      EXPECT_THAT(reading.age_us * 1us, testing::AllOf(testing::Ge(20ms), testing::Lt(10min)));
+    }
+  };
+  expect("");
+  reader.set_max_age(10min);
+  expect("");
+  reader.set_max_age(19ms);
+  expect(kMaxAge);
+  reader.set_max_age(0us);
+  expect("");
+  reader.set_max_age(19ms);
+  table.publisher().withdraw(Condition::gap);
+  expect("gap");
+}
+
 TEST_F(ReaderTest, WaitsForItsNumberWithinItsPatience) {
   Table table(file, kCapacity);
   serve(table);

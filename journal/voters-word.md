@@ -1,0 +1,55 @@
+# The voters' word
+
+**Problem.** Only the primary could prove a table fresh. So each of its stalls, and each fail-over, refused reads on every node at once, and a gateway's other replicas were of no help.
+A model traced five voters on a core each, at 150,000 writes a second, for 40 s on each of three hosts. The figures are percent of a follower's time.
+
+| Host | Refusing | Whose stall: own, primary's, both | Two followers at once | With a second proof: one, and two at once |
+|---|---|---|---|---|
+| Noisy | 0.319 | 47, 36, 14 | 0.114 | 0.182 and 0.025 |
+| Less noisy | 0.112 | 41, 37, 19 | 0.056 | 0.068 and 0.015 |
+| Calm | 0.0008 | 0, 0, 100 | 0.0007 | 0 and 0 |
+
+A replica whose primary is silent is usually not behind, since nothing commits. It only could not show that.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lease, in which no new primary may commit | Not built. Every fail-over would wait it out, and it rests on other nodes' clocks. |
+| Heartbeats from a second core of the primary | Not built. It covers one thread's stall, and no fail-over. |
+| A bound on the new primary's clock that is inherited from the old one | It gave old reads ([K606](bugs/K606-inherited-bound-misses-a-jump.md)). |
+| **Asking three voters how far their logs go** | Chosen. It needs no lease, and only the asker's clock. In a prototype no standby refused in 65 of 66 stalls and fail-overs. |
+
+[The design](../docs/design/freshness.md#the-voters-word) has the rules. A read in the silence lacks the writes that wait for the dead primary, as it does in any overload. So the word ends after 25 ms, each reading shows its age, and a reader can set a lower limit.
+
+## What the rules are for
+
+`word.pml` was written first, and breaks without each of its seven rules. Its searches hold 14,000 to 2.1 million states. Two writes with an election take 2.9 million, and passed once, but are too slow for the suite.
+
+| Planted bug | Found by |
+|---|---|
+| `word-of-two` | `VotersWord.OfTwoThatLackACommittedWriteIsNotEnough` |
+| `word-commits-on-one` | `VotersWord.CommitsNothingThatOneStandbyHasConfirmed` |
+| `word-of-unjoined` | `VotersWord.OfAVoterThatRestartedWithAnOldFolderDoesNotCount` |
+| `stamp-before-commit` | `VotersWord.ThatCommitsAWriteLeavesNoNodeServingWithoutIt` |
+
+Reading the prototype again showed three holes, none of which a seed had found:
+
+- A standby whose log is being compared again confirmed stamps with a position of zero. The primary would have counted such a stamp without a record that this standby's testimony had shown as confirmed. It now repeats its last position.
+- A commit mark that the word had raised could outlive a cut of the log, after the loss of three voters. A cut now lowers it.
+- A proof from while a site was closed could have been prolonged once it opened.
+
+The simulator's oracle took an opening with no number for a write that a table lacked. No read can tell the two apart, so it now passes over those. The other way was to count an opening as a change once a voter has synced it, but then one slow disk refuses reads.
+
+## Crowds
+
+| Try, in the simulator | Result |
+|---|---|
+| Each inquiry gets an answer of its own, at once | A cluster of 256 replicas did not finish starting. Now over eight askers share a broadcast. |
+| Asking whenever a proof is late | An overload of 256 replicas refused 49% of reads. Only a silence draws inquiries now. |
+| Telling a silence by the time at which the last frame was read | That overload took 13 to 29 ms to settle, where 15 are allowed. |
+| Telling it by turns in which no frame came | It settles as it does without the word. |
+| No cap on inquiries | Not run: 1,000 replicas would send each voter 2.5 million a second, during its election. With the cap, 400 refuse nothing and 512 refuse 3% ([K580](bugs/K580-probes-in-a-stampede.md)). |
+
+The slow settling was first blamed on the rule for stamps, and on the 13 µs that a standby takes to derive each asker's key. Without the rule, every seed gave the same time. The cause was that a slow replica took its own long turn for the primary's silence, and asking made the turn longer.
+The greetings stay, since 64 keys would take a standby 0.8 ms in its first silence. Their own gain was not measured.
