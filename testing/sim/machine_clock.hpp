@@ -23,6 +23,8 @@ class MachineClock {
   Instant true_time(Instant local) const {
     return since_ + (std::max(local, base_) - base_) * kMillion / rate_;
   }
+  // When it read `local`, if it has kept its rate since.
+  Instant true_past(Instant local) const { return since_ + (local - base_) * kMillion / rate_; }
 
   void step(Duration by) {
     base_ = now() + by;

@@ -206,7 +206,8 @@ TEST_F(Commands, ReadsEndWithTheirAgeAndKeepToTheConnectionsLimit) {
   client.expect("CLIENT AGES\n", "+OK\r\n");
   const auto expect_age_after = [&](const std::string& sent, const std::string& reply) {
     client.expect(sent, reply);
-    EXPECT_THAT(std::stoll(client.line().substr(1)) * 1us, testing::AllOf(testing::Ge(20ms), testing::Lt(10min)));
+    EXPECT_THAT(std::stoll(client.line().substr(1)) * 1us,
+                testing::AllOf(testing::Ge(20ms), testing::Lt(10min)));
   };
   expect_age_after("READ k\n", "*3\r\n:1\r\n$-1\r\n");
   expect_age_after("READINT n:1 0\n", "*3\r\n:1\r\n$-1\r\n");
