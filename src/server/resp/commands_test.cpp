@@ -216,7 +216,7 @@ TEST_F(Commands, ReadsEndWithTheirAgeAndKeepToTheConnectionsLimit) {
                    "*8\r\n:1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$200000\r\n" + large + "\r\n");
 
   client.expect("MAXAGE 19000\n", "+OK\r\n");
-  for (const char* read : {"READ k\n", "READINT n:1 0\n", "LIST k 0\n", "FIND n:? 1\n"})
+  for (const char* read : {"READ k\n", "READINT n:1 0\n", "LIST k 0\n", "FIND n:?:* 1\n"})
     EXPECT_THAT(client.ask(read), StartsWith("-STALE max_age ")) << read;
   connect().expect("READ k\n", "*2\r\n:1\r\n$-1\r\n");
   client.expect("MAXAGE 0\n", "+OK\r\n");
