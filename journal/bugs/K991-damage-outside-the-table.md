@@ -20,7 +20,7 @@ A primary seals each record with 24 bits of a CRC32C, in three bytes of the kind
 A follower checks a record as it arrives, and asks again for a bad one. It checks it again as it hands it to the appliers. The log's thread checks its own copy, after the batch's checksum is made. Feeds, the other site, the archiver and a snapshot's loader check too.
 A node that finds its own log damaged exits, since its disk and its peers have the right bytes. A primary also looks when its commits are stuck.
 
-A request is summed as it joins its batch, and the draft continues that checksum. The sequencer checks both after it has decided the batch, and treats a difference like a damaged table.
+A request is summed as it joins its batch, and checked once it is drafted. The sequencer checks the draft after it has decided the batch, and the requests too [if it has read them](../first-sequencer-thread.md). It treats a difference like a damaged table.
 
 A `MULTI` is summed as it is gathered, and `EXEC` refuses one that has changed.
 

@@ -3,21 +3,23 @@ import json
 import os
 import re
 
+import pytest
 from harness import tidecast
 from test_torture import SMALL
 
 
-def start(start_lab, **settings):
-    cores = sorted(os.sched_getaffinity(0))
-    return start_lab(4, settings={"0-4:idle": "yield", "0-4:sequencer_cores": (cores * 3)[:3], **settings})
+def start(start_lab, threads=3, **settings):
+    cores = (sorted(os.sched_getaffinity(0)) * threads)[:threads]
+    return start_lab(4, settings={"0-4:idle": "yield", "0-4:sequencer_cores": cores, **settings})
 
 
 def shards_turns(lab):
     return [int(lab.info(node)["shard_busy_turns"]) for node in range(5)]
 
 
-def test_answers_stay_right_through_a_handover(start_lab):
-    lab = start(start_lab)
+@pytest.mark.parametrize("threads", [3, 6])
+def test_answers_stay_right_through_a_handover(start_lab, threads):
+    lab = start(start_lab, threads)
     load = ["--workload", "trading", "--keys", 20000, "--writes", 100000, "--reads", 2000, "--seconds", 0.5]
     report = json.loads(tidecast("bench", "--dir", lab.dir, *load, "--event", "handover", "--json").stdout)
     assert report["wrong_answers"] == 0
