@@ -34,10 +34,8 @@ class Answers {
     return {nullptr, bytes ? TIDECAST_BYTES : TIDECAST_MISSING, 0, to_c(bytes)};
   }
   static tidecast_value to_value(const FieldValue& field) {
-    return {nullptr,
-            static_cast<std::uint64_t>(field.type),
-            field.number,
-            {field.data.data(), field.data.size()}};
+    return {nullptr, static_cast<std::uint64_t>(field.type), field.number,
+            field.type >= FieldValue::Type::text ? to_c(field.data) : tidecast_bytes{}};
   }
 
   void put(const Reading& reading, const auto& items, tidecast_answer& answer) {

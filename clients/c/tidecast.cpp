@@ -67,6 +67,7 @@ ClientOptions to_options(const tidecast_client_options& options) {
   if (from.read_timeout_ms > 0) to.read_timeout = std::chrono::milliseconds(from.read_timeout_ms);
   if (from.fallback_timeout_ms != 0)
     to.fallback_timeout = std::chrono::milliseconds(from.fallback_timeout_ms);
+  to.max_age = std::chrono::microseconds(from.max_age_us);
   return to;
 }
 
@@ -142,6 +143,12 @@ void tidecast_reader_close(tidecast_reader* reader) { delete reader; }
 void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds) {
   on_reader(reader, -1, [&](auto& source, Results&) {
     return source.set_patience(std::chrono::microseconds(microseconds)), 0;
+  });
+}
+
+void tidecast_reader_set_max_age(tidecast_reader* reader, int64_t microseconds) {
+  on_reader(reader, -1, [&](auto& source, Results&) {
+    return source.set_max_age(std::chrono::microseconds(microseconds)), 0;
   });
 }
 

@@ -70,6 +70,8 @@ class FallbackReader : public ReadForms<FallbackReader> {
   // How long a read may spin for its own node to reach a number, before it asks another. The default is 1 ms,
   // and the most is half of `fallback_timeout`. A read does not wait for a node that is stale.
   void set_patience(std::chrono::microseconds patience);
+  // As in Reader, and for the other nodes' answers too. The default is that of the options.
+  void set_max_age(std::chrono::microseconds age);
 
   // Why it has no other node to ask just now. Empty if it has one.
   std::string trouble() const;

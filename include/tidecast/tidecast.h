@@ -143,6 +143,8 @@ typedef struct tidecast_reader tidecast_reader;
 tidecast_reader* tidecast_reader_open(const char* table);
 void tidecast_reader_close(tidecast_reader* reader);
 void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds);
+/* With 0 there is no limit. */
+void tidecast_reader_set_max_age(tidecast_reader* reader, int64_t microseconds);
 /* `after` is the least number that the state must reflect, or NULL. */
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, const tidecast_number* after,
                                              const tidecast_range* ranges, size_t count);
@@ -238,6 +240,7 @@ typedef struct {
   int64_t silence_ms;
   int64_t read_timeout_ms;
   int64_t fallback_timeout_ms;
+  int64_t max_age_us;
 } tidecast_client_options;
 
 /* A tidecast::FallbackReader, which takes every call of a reader. */

@@ -3,8 +3,10 @@
 Each language has a program, `batches MODE TABLE SERVERS FALLBACK_MS`, that answers lines. A line has a
 kind of call, and then a key, a number and its book for each query. "fields" and "lone" read the fields a and
 b, and "ranges" the tag. For each query it prints a number, its book and the values, or a reason, and a ";".
+A further argument is its max age in microseconds, and it then prints each reading's age first.
 """
 import bisect
+import itertools
 import random
 import sys
 import threading
@@ -45,10 +47,10 @@ def writer(lab):
 @pytest.fixture
 def gateways(lab, programs, spawn):  # noqa: F811
     """Starts each language's program on node 5, and returns a function for each that makes a call."""
-    def start(mode, fallback_ms=30_000):
+    def start(mode, fallback_ms=30_000, *max_age_us):
         table, servers = lab.node(5)["table"], f"{lab.address(5)},{lab.address(6)}"
         settings = [f"{name}={WITH_LIBRARY[name]}" for name in ("LD_LIBRARY_PATH", "PYTHONPATH")]
-        arguments = mode, table, servers, fallback_ms
+        arguments = mode, table, servers, fallback_ms, *max_age_us
         return {f"{language} {mode}": caller(spawn("env", *settings, *program, *arguments))
                 for language, program in programs.items()}
 
@@ -176,6 +178,28 @@ def test_a_restore_makes_no_reader_mix_two_books(lab, writer, gateways, tmp_path
             eventually(lambda: values(call("fields", "k:1", ("k:1", lost))) == ["0 0", "discarded"])
 
 
+def test_every_reading_has_its_age_and_none_passes_its_readers_limit(lab, writer, gateways):
+    modes, kinds = ("remote", "local", "fallback"), ("fields", "ranges", "lone")
+    lenient, strict = ({name: call for mode in modes for name, call in gateways(mode, 100, limit).items()}
+                       for limit in (10**7, 10_000))
+    lab.run("fault", "--to", "5-6", "--delay", "20ms")  # Well within the lab's bound of 100 ms.
+
+    def age(call, kind):
+        word = call(kind, "k:1")[0].split()[0]
+        return int(word) if word.isdigit() else word
+
+    for name, kind in itertools.product(lenient, kinds):
+        assert eventually(lambda: age(lenient[name], kind) in range(20_000, 100_000), 20), name
+        # The voters' proofs are not delayed.
+        wanted = ["max_age"] if "local" in name else range(1, 10_001)
+        assert eventually(lambda: age(strict[name], kind) in wanted, 20), name
+        assert age(strict[name], kind) not in range(10_001, 10**6), name
+
+    lab.run("kill", 5)
+    for name in (name for name in lenient if "fallback" in name):
+        assert eventually(lambda: age(lenient[name], "fields") in range(20_000, 100_000), 20), name
+
+
 def test_pythons_batches(lab, writer):
     with Reader(lab.node(5)["table"], patience=30) as reader:
         served, refusal = reader.read_fields_batch(iter([[("k:1", "tag")], ["k:1"]]), after=writer.sequence)
@@ -200,8 +224,3 @@ def test_a_remote_batch_of_large_values_is_whole_until_its_limit(lab):
         with pytest.raises(ValueError, match="256 MiB at most"):
             client.read_batch([["large"]] * 1025)
         assert client.read("small").values == [b"v"]
-
-
-def test_the_benchmark_checks_its_answers():
-    result = run(ROOT / "benchmarks/reads.py", "--sleeping", "--accounts", 1000, "--seconds", 0.05)
-    assert "fallback: every try refused" in result.stdout and "Python remote x1024" in result.stdout

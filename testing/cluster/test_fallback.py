@@ -144,7 +144,7 @@ def test_it_never_reads_at_the_other_site(start_sites):  # noqa: F811
 def test_it_logs_in_over_tls_and_a_wrong_password_is_an_error(lab, port, files):  # noqa: F811
     secured, trust = lab.address(SECURED), {"tls_ca": files["tls_certificate"]}
     with pytest.raises(Error, match="WRONGPASS"):
-        eventually(lambda: not open_reader(lab, secured, password="wrong", **trust))  # Once it answers in time.
+        eventually(lambda: not open_reader(lab, secured, password="wrong", **trust))  # It may answer late.
     reader = open_reader(lab, secured, password=SECRETS["default"], **trust)
     stall(lab, "kill")
     assert reader.read("k").values == [None]

@@ -16,7 +16,9 @@ Reading Detour::ask_any(Scratch& scratch) {
     queue(connection, scratch);
     std::string reason;
     Reading answer = hear(connection, scratch, reason, [] {}, std::cref(on_silence));
-    is_lag(answer) || answer.refusal == Refusal::no_index ? loan->on_refused() : loan->on_served();
+    const bool has_failed =
+        is_lag(answer) || answer.refusal == Refusal::no_index || answer.age_us > max_age_us_;
+    has_failed ? loan->on_refused() : loan->on_served();
     if (!answer) answer.reason = scratch.reason.copy_text(answer.reason);
     return answer;
   } catch (const Forbidden&) {

@@ -9,11 +9,13 @@ namespace tidecast::client {
 class Detour : public RemoteReads {
  public:
   // For the reads that follow.
-  void aim(Neighbours& neighbours, std::uint64_t book, Instant deadline, Duration longest_silence) {
+  void aim(Neighbours& neighbours, std::uint64_t book, Instant deadline, Duration longest_silence,
+           std::uint64_t max_age_us) {
     neighbours_ = &neighbours;
     book_ = book;
     deadline_ = deadline;
     longest_silence_ = longest_silence;
+    max_age_us_ = max_age_us;
   }
 
  private:
@@ -24,6 +26,7 @@ class Detour : public RemoteReads {
   std::uint64_t book_ = 0;
   Instant deadline_;
   Duration longest_silence_{};
+  std::uint64_t max_age_us_ = 0;  // A node whose answer is older has failed, though the answer is passed on.
 };
 
 }  // namespace tidecast::client

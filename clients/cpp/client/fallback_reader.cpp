@@ -75,6 +75,13 @@ struct FallbackReader::State {
       : shared(std::move(with)), own(Reader::open(shared->table)), again(Reader::open(shared->table)) {
     own.set_patience(0us);
     again.set_patience(0us);
+    set_max_age(shared->options.max_age);
+  }
+
+  void set_max_age(microseconds age) {
+    own.set_max_age(age);
+    again.set_max_age(age);
+    max_age_us = age == 0us ? UINT64_MAX : std::max(age, 0us).count();
   }
 
   Duration timeout() const { return shared->options.fallback_timeout; }
@@ -110,12 +117,12 @@ struct FallbackReader::State {
       least = floor->number;
     }
     carried.assign(least > floor->lost ? 1 : 0, least);
-    detour.aim(*neighbours, floor->book, deadline, timeout() / 3);
+    detour.aim(*neighbours, floor->book, deadline, timeout() / 3, max_age_us);
     return true;
   }
 
   bool takes(const Reading& other) const {
-    return is_final(other) && (!other || other.sequence.value >= least);
+    return is_final(other) && (!other || (other.sequence.value >= least && other.age_us <= max_age_us));
   }
 
   // Tries the reader's own node and another by turns. Each function makes a try, and returns whether the read
@@ -236,6 +243,7 @@ struct FallbackReader::State {
   Reader own, again;  // For a read's first try, and for the others.
   layouts::FieldReader fields{layouts::FieldReader::Lifetime::two_reads};
   microseconds patience = 1ms;
+  std::uint64_t max_age_us = UINT64_MAX;
   Floors::Floor* floor = &shared->floors.of(0);  // Of the book in which its node last served it.
 
   // Of the call in progress.
@@ -357,6 +365,8 @@ void FallbackReader::prefetch_ranges(Ranges ranges) { state_->own.prefetch_range
 void FallbackReader::set_patience(microseconds patience) {
   state_->patience = std::clamp<microseconds>(patience, 0us, 60s);
 }
+
+void FallbackReader::set_max_age(microseconds age) { state_->set_max_age(age); }
 
 std::string FallbackReader::trouble() const {
   const auto& neighbours = state_->neighbours ? state_->neighbours : state_->shared->neighbours;

@@ -29,8 +29,7 @@ class Neighbour : public ScriptedNode {
                                  "cluster_id:{}\r\nbook_id:{}",
                                  node, to_string(kOrigin.cluster), to_string(book))) {
     override_with([](const Reply& command) {
-      const bool is_setting = command.items[0] == "PATIENCE" || command.items[0] == "MAXAGE";
-      return is_setting ? std::optional<std::string>("+OK") : std::nullopt;
+      return command.items[0] == "PATIENCE" ? std::optional<std::string>("+OK") : std::nullopt;
     });
   }
 };
@@ -121,6 +120,21 @@ TEST_F(FallbackTest, OnlyABatchsRefusedQueriesGoOnAndTheirKeysMayLieInTheLastRes
   EXPECT_EQ(readings[1].sequence, 20);
   EXPECT_EQ(outcome(reader.read({readings[1].values[0].value_or("")})), "k");
   EXPECT_THAT(other.heard(), testing::Each("READRANGEAFTER 20 k 0 4294967295"));
+}
+
+TEST_F(FallbackTest, ItsMaxAgeHoldsForEveryNode) {
+  const auto aged = [](std::string_view value, std::uint64_t age_us) {
+    return fmt::format("*3\r\n:20\r\n${}\r\n{}\r\n:{}", value.size(), value, age_us);
+  };
+  Neighbour old(6, {aged("old", 5001)}), young(7, {aged("young", 5000)});
+  FallbackReader reader = open({old.server(), young.server()});
+  own.serve_until(Clock::now() + 1h, Clock::now() - 6ms);
+  EXPECT_GE(reader.read({"k"}).age_us, 6000);
+  reader.set_max_age(5ms);
+  const Reading reading = reader.read({"k"});
+  EXPECT_EQ(outcome(reading), "young");
+  EXPECT_EQ(reading.age_us, 5000);
+  EXPECT_EQ(old.heard().size(), 1);
 }
 
 TEST_F(FallbackTest, ARefusalThatNoOtherNodeCouldMendIsFinal) {

@@ -152,15 +152,16 @@ std::vector<std::shared_ptr<Neighbours::Node>> Neighbours::rank_nodes() {
   const std::vector<Roster::Node> known = cluster_->roster().nodes();
   const std::lock_guard lock(mutex_);
   for (std::size_t at = 0; at < known.size(); ++at) {
-    if (at == nodes_.size()) nodes_.push_back(std::make_shared<Node>(known[at].server));
+    if (at == nodes_.size()) nodes_.push_back(std::make_shared<Node>(known[at].server, at));
     Node& node = *nodes_[at];
     node.is_voter |= known[at].is_voter;
     node.is_primary = known[at].is_primary;
     if (known[at].is_ours() || node.is_connected) ranked.push_back(nodes_[at]);
   }
-  std::ranges::stable_sort(ranked, {}, [now = Clock::now()](const std::shared_ptr<Node>& node) {
+  std::ranges::sort(ranked, {}, [now = Clock::now()](const std::shared_ptr<Node>& node) {
     const bool is_shunned = now < node->shunned_until;
-    return std::tuple(is_shunned, is_shunned && !node->is_connected, node->is_voter, node->is_primary);
+    return std::tuple(is_shunned, is_shunned && !node->is_connected, node->is_voter, node->is_primary,
+                      node->place);
   });
   return ranked;
 }
@@ -175,6 +176,7 @@ bool Neighbours::dial(Node& node) try {
                                               std::max(options_.silence, options_.read_timeout));
   auto connection = std::make_unique<Connection>(cluster_->connect(node.server, timeout));
   const auto patience = std::chrono::floor<std::chrono::microseconds>(options_.fallback_timeout) / 10;
+  connection->call({"CLIENT", "AGES"});
   connection->call({"PATIENCE", std::to_string(patience.count())});
   admit(node, std::move(connection));
   return true;

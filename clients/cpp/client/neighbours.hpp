@@ -52,6 +52,7 @@ class Neighbours {
  private:
   struct Node {
     std::string server;
+    std::size_t place;  // In the roster.
     std::unique_ptr<Connection> idle{};
     bool is_connected = false;  // Its connection may be on loan.
     bool is_voter = false, is_primary = false;

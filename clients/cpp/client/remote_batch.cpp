@@ -97,7 +97,8 @@ void RemoteBatch::queue_due(Connection& connection, bool may_share) {
   const auto put = [&](const Command& command) {
     encode(command);
     connection.queue_encoded(text_);
-    if ((unsent += text_.size()) < kBytesInSend) return;
+    unsent += text_.size();
+    if (unsent < kBytesInSend) return;
     connection.send();
     unsent = 0;
   };
@@ -192,7 +193,8 @@ void RemoteBatch::refuse(Open& open, const Reading& refusal, SequenceNumber numb
 
 std::string_view RemoteBatch::keep(std::string_view bytes) {
   if (bytes.empty()) return "";
-  if ((bytes_ += bytes.size()) > kMostBytes)
+  bytes_ += bytes.size();
+  if (bytes_ > kMostBytes)
     throw std::length_error(fmt::format("a batch may read {} MiB at most", kMostBytes >> 20));
   auto* const copy = reinterpret_cast<char*>(copies_.take(bytes.size()));
   return {copy, bytes.copy(copy, bytes.size())};
@@ -200,11 +202,12 @@ std::string_view RemoteBatch::keep(std::string_view bytes) {
 
 Reading RemoteBatch::accept(std::uint64_t book) {
   std::optional<Reading> lag;
-  std::uint64_t highest = 0;
+  std::uint64_t highest = 0, oldest_us = 0;
   std::erase_if(open_, [&](Open& open) {
     Reading& answer = open.answer;
     answer.sequence.book = book;
     highest = std::max(highest, answer.sequence.value);
+    oldest_us = std::max(oldest_us, answer.age_us);
     // What the live site says matters more.
     if (!is_not_live(answer.reason)) readings_[open.query] = answer;
     if (answer) [[likely]]
@@ -214,7 +217,7 @@ Reading RemoteBatch::accept(std::uint64_t book) {
     if (is_lag(answer) && !lag) lag = answer;
     return !is_lag(answer) && answer.reason != kForbidden.reason;
   });
-  if (open_.empty()) return {};
+  if (open_.empty()) return {.age_us = oldest_us};
   // So the numbers still rise after a node has stalled in the middle of a batch.
   carried_.push_back(to_send(book, {highest, book}));
   sort_falling(carried_);

@@ -21,6 +21,7 @@ class RemoteBatch {
   bool hear(Connection& connection, const OnSilence& on_silence);
   // Returns a refusal that is_lag(), if it leaves one. Otherwise it throws Forbidden if a query is still
   // open.
+  // With none open, the result has the greatest age.
   Reading accept(std::uint64_t book);
   // An open query that has no refusal of its own gets `last`.
   std::span<const Reading> end(const Reading& last);

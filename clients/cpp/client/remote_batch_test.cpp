@@ -123,6 +123,7 @@ TEST(ReadRounds, ThreadsShareRoundTripsAndEachGetsItsOwnAnswer) {
   Client client(options({node.server()}));
   std::latch start(kThreads);
   std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
   for (int thread = 0; thread < kThreads; ++thread) {
     threads.emplace_back([&, key = std::string(1, thread == 0 ? '!' : static_cast<char>('a' + thread))] {
       start.arrive_and_wait();

@@ -20,12 +20,12 @@ import java.util.function.ToLongBiFunction;
  */
 public final class Client extends Session {
   /**
-   * Null means the default: no name, no login, plain TCP, a timeout of 10 s, 50 ms for each node that a read tries, and
-   * 10 ms in all for a Reader's read that falls back.
+   * Null means the default: no name, no login, plain TCP, a timeout of 10 s, 50 ms for each node that a read tries,
+   * 10 ms in all for a Reader's read that falls back, and no limit to a reading's age.
    */
   public record Options(
       List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout,
-      Duration readTimeout, Duration fallbackTimeout) {
+      Duration readTimeout, Duration fallbackTimeout, Duration maxAge) {
     public Options(List<String> servers) {
       this(servers, null, null, null, null, null);
     }
@@ -37,11 +37,15 @@ public final class Client extends Session {
     public Options(
         List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout,
         Duration readTimeout) {
-      this(servers, name, user, password, tlsCa, timeout, readTimeout, null);
+      this(servers, name, user, password, tlsCa, timeout, readTimeout, null, null);
     }
 
     public Options withFallbackTimeout(Duration fallbackTimeout) {
-      return new Options(servers, name, user, password, tlsCa, timeout, readTimeout, fallbackTimeout);
+      return new Options(servers, name, user, password, tlsCa, timeout, readTimeout, fallbackTimeout, maxAge);
+    }
+
+    public Options withMaxAge(Duration maxAge) {
+      return new Options(servers, name, user, password, tlsCa, timeout, readTimeout, fallbackTimeout, maxAge);
     }
 
     /** A tidecast_client_options. The caller closes it. */
@@ -55,7 +59,8 @@ public final class Client extends Session {
           millis(timeout),
           null,
           millis(readTimeout),
-          millis(fallbackTimeout));
+          millis(fallbackTimeout),
+          Library.maxAge(maxAge));
     }
   }
 

@@ -4,8 +4,10 @@ import com.sun.jna.Memory;
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The calls of tidecast.h. Handles and results are addresses. */
 final class Library {
@@ -26,6 +28,7 @@ final class Library {
   static native long tidecast_reader_trouble(long reader);
   static native void tidecast_reader_close(long reader);
   static native void tidecast_reader_set_patience(long reader, long microseconds);
+  static native void tidecast_reader_set_max_age(long reader, long microseconds);
   static native long tidecast_reader_read(long reader, long after, long ranges, long count);
   static native long tidecast_reader_read_fields(long reader, long after, long fields, long count);
   static native long tidecast_reader_read_records(long reader, long after, long keys, long count);
@@ -93,6 +96,14 @@ final class Library {
   static native long tidecast_mirror_list(long mirror, byte[] prefix, long size, long[] cursor);
   static native int tidecast_mirror_save(long mirror);
   static native long tidecast_mirror_trouble(long mirror);
+
+  /** In microseconds. Only null and zero give 0, which sets no limit. */
+  static long maxAge(Duration age) {
+    if (age != null && age.isNegative()) {
+      throw new IllegalArgumentException("a maximum age cannot be negative");
+    }
+    return age == null || age.isZero() ? 0 : Math.max(1, TimeUnit.MICROSECONDS.convert(age));
+  }
 
   /** For calls that fail with NULL. */
   static long address(long result) {

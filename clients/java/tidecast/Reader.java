@@ -36,6 +36,11 @@ public final class Reader extends NodeSource {
     Library.tidecast_reader_set_patience(address(), TimeUnit.MICROSECONDS.convert(patience));
   }
 
+  /** A read whose ageMicros() would be greater counts as stale. Zero, the default, sets no limit. */
+  public synchronized void setMaxAge(Duration age) {
+    Library.tidecast_reader_set_max_age(address(), Library.maxAge(age));
+  }
+
   /**
    * Sleeps until the key does not have that value, or its read is refused, and returns that read. Empty if neither
    * happens in time. A null value waits for the key to exist. It can miss a change that is undone at once.

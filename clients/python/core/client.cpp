@@ -196,13 +196,14 @@ class SharedClient : public Reads<Client> {
 Ref open_client(Module /*module*/, const std::vector<std::string>& servers, const std::string& name,
                 const std::string& user, const std::string& password, const std::string& tls_ca,
                 microseconds timeout, microseconds silence, std::optional<microseconds> patience,
-                std::uint64_t read_tries, microseconds read_timeout) {
+                std::uint64_t read_tries, microseconds read_timeout, microseconds max_age) {
   if (servers.empty() || !std::ranges::all_of(servers, has_port))
     raise(PyExc_ValueError, "give a list of servers, each like 127.0.0.1:7400");
   if (!tls_ca.empty()) client::check_authority(tls_ca);
   const auto whole = [](microseconds time) { return std::chrono::ceil<milliseconds>(time); };
-  const ClientOptions options{servers,        name,           user,     password,   tls_ca,
-                              whole(timeout), whole(silence), patience, read_tries, whole(read_timeout)};
+  ClientOptions options{servers,        name,           user,     password,   tls_ca,
+                        whole(timeout), whole(silence), patience, read_tries, whole(read_timeout)};
+  options.max_age = max_age;
   return Object<SharedClient>::make(wait_for([&] { return std::make_shared<Client>(options); }),
                                     !name.empty());
 }
@@ -235,7 +236,7 @@ void add_client(PyObject* module) {
   Class<Module>()
       .def<open_client>(
           "open_client(servers, name, user, password, tls_ca, timeout, silence, patience, read_tries, "
-          "read_timeout)")
+          "read_timeout, max_age)")
       .add_functions_to(module);
 }
 

@@ -45,9 +45,10 @@ class SharedReader : public Reads<Source> {
 };
 
 Ref open_reader(Module /*module*/, const std::string& table,
-                std::optional<std::chrono::microseconds> patience) {
-  return Object<SharedReader<Reader>>::make([patience, file = std::filesystem::absolute(table)] {
+                std::optional<std::chrono::microseconds> patience, microseconds max_age) {
+  return Object<SharedReader<Reader>>::make([patience, max_age, file = std::filesystem::absolute(table)] {
     Reader reader = Reader::open(file);
+    reader.set_max_age(max_age);
     if (patience) reader.set_patience(*patience);
     return reader;
   });
@@ -55,12 +56,14 @@ Ref open_reader(Module /*module*/, const std::string& table,
 
 Ref open_fallback_reader(Module /*module*/, const std::string& table, std::optional<microseconds> patience,
                          const std::vector<std::string>& servers, const std::string& user,
-                         const std::string& password, const std::string& tls_ca, microseconds timeout) try {
+                         const std::string& password, const std::string& tls_ca, microseconds timeout,
+                         microseconds max_age) try {
   const ClientOptions options{.servers = servers,
                               .user = user,
                               .password = password,
                               .tls_ca = tls_ca,
-                              .fallback_timeout = std::chrono::ceil<milliseconds>(timeout)};
+                              .fallback_timeout = std::chrono::ceil<milliseconds>(timeout),
+                              .max_age = max_age};
   const auto first = share(wait_for([&] { return FallbackReader::open(table, options); }));
   return Object<SharedReader<FallbackReader>>::make([first, patience] {
     FallbackReader reader = first->session();
@@ -77,9 +80,9 @@ void add_reader(PyObject* module) {
   SharedReader<Reader>::add_to(module, "tidecast._core.Reader");
   SharedReader<FallbackReader>::add_to(module, "tidecast._core.FallbackReader");
   Class<Module>()
-      .def<open_reader>("open_reader(table, patience)")
+      .def<open_reader>("open_reader(table, patience, max_age)")
       .def<open_fallback_reader>(
-          "open_fallback_reader(table, patience, servers, user, password, tls_ca, fallback_timeout)")
+          "open_fallback_reader(table, patience, servers, user, password, tls_ca, fallback_timeout, max_age)")
       .add_functions_to(module);
 }
 

@@ -10,7 +10,7 @@ from . import _core
 from ._core import Write
 from .feed import ChangeFeed, ValueFeed
 from .results import Data, Outcome, SequenceNumber, Status
-from .sources import Mirror, NodeSource
+from .sources import Mirror, NodeSource, age_limit
 
 Prefixes = Data | Iterable[Data]
 File = str | os.PathLike[str] | None
@@ -50,6 +50,7 @@ class Client(NodeSource):
     read_tries: how many nodes a read tries before it is refused.
     read_timeout: how long a node may be silent, beyond `patience`, before a read tries another. If none has
         answered, the last try waits for `silence`.
+    max_age: a read whose `age` would be greater counts as stale.
     """
 
     _native: _core.Client
@@ -57,9 +58,9 @@ class Client(NodeSource):
     def __init__(self, servers: Sequence[str], *, name: str = "", user: str = "default",
                  password: str | None = None, tls_ca: File = None, timeout: float = 10,
                  silence: float = 1, patience: float | None = None, read_tries: int = 3,
-                 read_timeout: float = 0.05) -> None:
+                 read_timeout: float = 0.05, max_age: float | None = None) -> None:
         self._native = _core.open_client(servers, name, user, password or "", _path(tls_ca), timeout,
-                                         silence, patience, read_tries, read_timeout)
+                                         silence, patience, read_tries, read_timeout, age_limit(max_age))
 
     def close(self) -> None:
         """Pending writes may or may not be applied. In a child process, it does nothing."""

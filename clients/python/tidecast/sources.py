@@ -12,6 +12,13 @@ from .results import Data, FieldReading, GroupPage, Reading, RecordPage, RecordR
 _Self = TypeVar("_Self")
 
 
+def age_limit(max_age: float | None) -> float:
+    """Only None and zero give 0, which sets no limit."""
+    if max_age is not None and not max_age >= 0:
+        raise ValueError("max_age cannot be negative")
+    return max(max_age, 1e-6) if max_age else 0
+
+
 class Source:
     """Threads may share it, and their reads run side by side."""
 
@@ -88,6 +95,7 @@ class NodeSource(Source):
 class Reader(NodeSource):
     """The local reader. It follows its node through restarts and reloads.
 
+    A read whose `age` would pass `max_age` counts as stale.
     With `servers`, a read that its own node refuses as stale or behind goes to another node, within
     `fallback_timeout` in all, and no read returns a number below an earlier one. The login is as in Client.
     """
@@ -95,14 +103,15 @@ class Reader(NodeSource):
     _native: _core.Reader
 
     def __init__(self, table: str | os.PathLike[str], patience: float | None = None, *,
-                 servers: Sequence[str] | None = None, user: str = "default", password: str | None = None,
-                 tls_ca: str | os.PathLike[str] | None = None, fallback_timeout: float = 0.01) -> None:
+                 max_age: float | None = None, servers: Sequence[str] | None = None, user: str = "default",
+                 password: str | None = None, tls_ca: str | os.PathLike[str] | None = None,
+                 fallback_timeout: float = 0.01) -> None:
         if servers is None:
-            self._native = _core.open_reader(os.fsencode(table), patience)
+            self._native = _core.open_reader(os.fsencode(table), patience, age_limit(max_age))
         else:
             self._native = _core.open_fallback_reader(os.fsencode(table), patience, servers, user,
                                                       password or "", os.fsencode(tls_ca or ""),
-                                                      fallback_timeout)
+                                                      fallback_timeout, age_limit(max_age))
 
     @property
     def trouble(self) -> str:

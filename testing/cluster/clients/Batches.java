@@ -17,18 +17,24 @@ import tidecast.SequenceNumber;
 /** For test_batches.py, which says what it does. */
 public final class Batches {
   private static final Batch BATCH = new Batch();
+  private static boolean showsAges;
 
   private Batches() {}
 
   public static void main(String[] arguments) {
+    showsAges = arguments.length > 4;
+    Duration maxAge = Duration.ofNanos(showsAges ? 1000 * Long.parseLong(arguments[4]) : 0);
     Client.Options options =
         new Client.Options(List.of(arguments[2].split(",")), null, null, null, null, null, Duration.ofSeconds(1))
-            .withFallbackTimeout(Duration.ofMillis(Long.parseLong(arguments[3])));
+            .withFallbackTimeout(Duration.ofMillis(Long.parseLong(arguments[3]))).withMaxAge(maxAge);
     try (NodeSource source = switch (arguments[0]) {
       case "remote" -> new Client(options);
       case "local" -> new Reader(Path.of(arguments[1]));
       default -> new Reader(Path.of(arguments[1]), options);
     }) {
+      if (arguments[0].equals("local")) {
+        ((Reader) source).setMaxAge(maxAge);
+      }
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).lines()
           .forEach(line -> System.out.println(answer(source, line.split(" "))));
     }
@@ -38,7 +44,7 @@ public final class Batches {
     if (words[0].equals("lone")) {
       Reading got = source.readFieldsAfter(after(words, 1), new Field(words[1], "a"), new Field(words[1], "b"));
       return !got.isServed() ? got.reason() + ";"
-          : show(got.number()) + show(got.field(0)) + show(got.field(1)) + ";";
+          : show(got.ageMicros(), got.number()) + show(got.field(0)) + show(got.field(1)) + ";";
     }
     if (words[0].equals("garbage")) {
       garbage(source, words[1]);
@@ -61,7 +67,7 @@ public final class Batches {
     source.readBatch(BATCH);
     StringBuilder line = new StringBuilder();
     for (int query = 0; query < BATCH.size(); query++) {
-      line.append(BATCH.isServed(query) ? show(BATCH.number(query)) : BATCH.reason(query));
+      line.append(BATCH.isServed(query) ? show(BATCH.ageMicros(query), BATCH.number(query)) : BATCH.reason(query));
       for (int at = 0; BATCH.isServed(query) && at < (hasFields ? 2 : 1); at++) {
         line.append(' ').append(BATCH.isMissing(query, at) ? "None"
             : hasFields ? BATCH.integer(query, at) : new String(BATCH.bytes(query, at), StandardCharsets.UTF_8));
@@ -88,8 +94,8 @@ public final class Batches {
     return new SequenceNumber(Long.parseLong(words[at + 1]), Long.parseUnsignedLong(words[at + 2]));
   }
 
-  private static String show(SequenceNumber number) {
-    return number.value() + " " + Long.toUnsignedString(number.book());
+  private static String show(long age, SequenceNumber number) {
+    return (showsAges ? age + " " : "") + number.value() + " " + Long.toUnsignedString(number.book());
   }
 
   private static String show(FieldValue field) {

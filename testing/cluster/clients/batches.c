@@ -12,9 +12,11 @@ static tidecast_field_query named[kMost];
 static tidecast_query queries[kMost];
 static tidecast_client* client;
 static tidecast_reader* reader;
+static int shows_ages;
 
 static void show(const tidecast_answer* answer) {
   if (answer->refusal != TIDECAST_SERVED) printf("%s", answer->reason);
+  if (answer->refusal == TIDECAST_SERVED && shows_ages) printf("%" PRIu64 " ", answer->age_us);
   if (answer->refusal == TIDECAST_SERVED)
     printf("%" PRIu64 " %" PRIu64, answer->sequence.value, answer->sequence.book);
   for (const tidecast_value* value = answer->values; value < answer->values + answer->count; value++) {
@@ -29,7 +31,7 @@ static void read_alone(void) {
   const tidecast_reading* got = reader ? tidecast_reader_read_fields(reader, &named->after, fields[0], 2)
                                        : tidecast_client_read_fields(client, &named->after, fields[0], 2);
   const int is_served = got->refusal == TIDECAST_SERVED;
-  show(&(tidecast_answer){got->refusal, got->sequence, 0, got->reason.data,
+  show(&(tidecast_answer){got->refusal, got->sequence, got->age_us, got->reason.data,
                           is_served ? got->records->fields : NULL, 2 * is_served});
 }
 
@@ -42,11 +44,13 @@ static int64_t read_all(const char* kind, size_t count, tidecast_answer* to, siz
 }
 
 int main(int argc, char** argv) {
-  if (argc != 5) return 2;
+  shows_ages = argc > 5;
   const tidecast_client_options options = {sizeof options, .servers = argv[3], .read_timeout_ms = 1000,
-                                           .fallback_timeout_ms = atoi(argv[4])};
+                                           .fallback_timeout_ms = atoi(argv[4]),
+                                           .max_age_us = shows_ages ? atoi(argv[5]) : 0};
   if (strcmp(argv[1], "remote") == 0) client = tidecast_client_open(&options);
   if (strcmp(argv[1], "local") == 0) reader = tidecast_reader_open(argv[2]);
+  if (reader) tidecast_reader_set_max_age(reader, options.max_age_us);
   if (strcmp(argv[1], "fallback") == 0) reader = tidecast_reader_open_with(argv[2], &options);
   char* line = NULL;
   for (size_t size = 0; getline(&line, &size, stdin) > 0; printf("\n"), fflush(stdout)) {

@@ -7,8 +7,11 @@ using namespace tidecast;
 
 namespace {
 
+bool shows_ages = false;
+
 void show(const Reading& reading) {
   if (!reading) std::cout << reading.reason;
+  if (reading && shows_ages) std::cout << reading.age_us << ' ';
   if (reading) std::cout << reading.sequence.value << ' ' << reading.sequence.book;
   for (const auto& value : reading.values) std::cout << ' ' << value.value_or("None");
 }
@@ -51,13 +54,19 @@ void serve(auto source) {
 
 }  // namespace
 
-int main(int, char** argv) {
+int main(int argc, char** argv) {
   const std::string mode = argv[1];
   ClientOptions options{.read_timeout = std::chrono::seconds(1),
                         .fallback_timeout = std::chrono::milliseconds(std::stoi(argv[4]))};
+  shows_ages = argc > 5;
+  options.max_age = std::chrono::microseconds(shows_ages ? std::stoi(argv[5]) : 0);
   std::istringstream list(argv[3]);
   for (std::string server; std::getline(list, server, ',');) options.servers.push_back(server);
   if (mode == "remote") serve(Client(options));
-  if (mode == "local") serve(Reader::open(argv[2]));
+  if (mode == "local") {
+    Reader reader = Reader::open(argv[2]);
+    reader.set_max_age(options.max_age);
+    serve(std::move(reader));
+  }
   if (mode == "fallback") serve(FallbackReader::open(argv[2], options));
 }

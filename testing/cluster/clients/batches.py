@@ -4,8 +4,10 @@ import sys
 from tidecast import Client, Reader, Refused, SequenceNumber
 
 MODE, TABLE, SERVERS, TIMEOUT = sys.argv[1], sys.argv[2], sys.argv[3].split(","), int(sys.argv[4]) / 1000
-SOURCE = (Client(SERVERS, read_timeout=1) if MODE == "remote" else Reader(TABLE) if MODE == "local"
-          else Reader(TABLE, servers=SERVERS, fallback_timeout=TIMEOUT))
+MAX_AGE = int(sys.argv[5]) / 1e6 if sys.argv[5:] else None
+SOURCE = (Client(SERVERS, read_timeout=1, max_age=MAX_AGE) if MODE == "remote" else
+          Reader(TABLE, servers=None if MODE == "local" else SERVERS, fallback_timeout=TIMEOUT,
+                 max_age=MAX_AGE))
 
 
 def show(reading):
@@ -13,7 +15,8 @@ def show(reading):
         return reading.reason
     sequence, values = reading
     texts = (value.decode() if isinstance(value, bytes) else str(value) for value in values)
-    return " ".join([str(sequence), str(sequence.book), *texts])
+    age = [str(round(reading.age * 1e6))] if MAX_AGE else []
+    return " ".join([*age, str(sequence), str(sequence.book), *texts])
 
 
 def answer(kind, *words):
