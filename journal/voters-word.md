@@ -31,6 +31,9 @@ A replica whose primary is silent is usually not behind, since nothing commits. 
 | `word-of-two` | `VotersWord.OfTwoThatLackACommittedWriteIsNotEnough` |
 | `word-commits-on-one` | `VotersWord.CommitsNothingThatOneStandbyHasConfirmed` |
 | `word-of-unjoined` | `VotersWord.OfAVoterThatRestartedWithAnOldFolderDoesNotCount` |
+| `word-of-replaced` | `VotersWord.OfAReplacedVoterDoesNotCount` |
+| `word-from-answer` | `VotersWord.CountsFromTheAskingHoweverLateTheAnswers` |
+| `word-past-lease` | `Simulator.FixedSeedsPassWithTwoSites` |
 | `stamp-before-commit` | `VotersWord.ThatCommitsAWriteLeavesNoNodeServingWithoutIt` |
 
 Reading the prototype again showed three holes, none of which a seed had found:

@@ -75,6 +75,8 @@ class Process final : public Port, public replication::Host {
   void send_death_notice();
   // As kill -9 or a power cut. The feed remains, for transfers that have yet to notice.
   void end();
+  // Those that it has yet to read.
+  void drop_frames() { inbox_.clear(); }
   void drop_fetch() {
     log_fetch_.reset();
     snapshot_fetch_.reset();

@@ -133,6 +133,25 @@ TEST_F(VotersWord, OfAVoterThatRestartedWithAnOldFolderDoesNotCount) {
   EXPECT_LT(log(1).end().sequence, written);
 }
 
+// The old process of node 1 lives on, and still thinks itself joined.
+TEST_F(VotersWord, OfAReplacedVoterDoesNotCount) {
+  start_idle();
+  Process& replaced = process(1);
+  replaced.pause_until(world.now() + kForEver);
+  Machine& twin = cluster().add_machine(1, machine(1).folder);
+  cluster().start(twin);
+  run_until([&] { return twin.process && twin.process->is_serving(); });
+  cut(nodes({0}), nodes({3, 4, kReplica}));
+  const Sequence written = write();
+  ASSERT_EQ(log(0).applied().sequence, written);
+  cluster().kill(twin, kForEver);
+  cut(nodes({0}), nodes({1}));
+  replaced.drop_frames();
+  replaced.pause_until(world.now());
+  expect_refusal_within_the_bound(kReplica);
+  EXPECT_TRUE(replaced.peer().log().joined());
+}
+
 TEST_F(VotersWord, CommitsWhatThreeStandbysHaveConfirmed) {
   start_idle();
   cut(fault::everyone(), nodes({0}));
