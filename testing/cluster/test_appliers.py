@@ -36,6 +36,7 @@ def test_configure_deals_out_the_cores_that_it_is_given(tmp_path):
     assert settings(0)["sender_cores"] == [10] and "sender_cores" not in settings(5)
     assert configure(",".join(map(str, range(2, 22)))).returncode == 0
     assert len(settings(0)["sender_cores"]) == 2
+    assert settings(0)["sequencer_cores"] == [*settings(0)["applier_cores"], 15, 16]
 
 
 def test_every_count_gives_the_same_answers_and_takes_the_same_table_back(start_lab):

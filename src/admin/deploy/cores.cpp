@@ -8,12 +8,12 @@
 namespace tidecast::deploy {
 namespace {
 
-enum class Job : std::uint8_t { background, node, clients, log, table, sender };
+enum class Job : std::uint8_t { background, node, clients, log, table, sequencer, sender };
 using enum Job;
 
 // Each further core goes to the job that would otherwise limit the writes. The rest are for the background.
-constexpr std::array kOfVoter{background, node,   clients, log,     table, clients, table,
-                              table,      sender, clients, clients, table, sender};
+constexpr std::array kOfVoter{background, node,    clients, log,   table,  clients,   table,    table,
+                              sender,     clients, clients, table, sender, sequencer, sequencer};
 constexpr std::array kOfReplica{background, node, table, table};
 
 }  // namespace
@@ -31,7 +31,9 @@ toml::table deal_cores(std::span<const int> cores, bool is_voter) {
                        {"background_cores", dealt[background]},
                        {"applier_cores", dealt[table]}};
   if (!is_voter) return settings;
-  settings.insert("sequencer_cores", dealt[table]);  // A voter never decides and applies at once.
+  // A voter never decides and applies at once.
+  dealt[sequencer].insert(dealt[sequencer].cbegin(), dealt[table].cbegin(), dealt[table].cend());
+  settings.insert("sequencer_cores", dealt[sequencer]);
   if (!dealt[sender].empty()) settings.insert("sender_cores", dealt[sender]);
   settings.insert("storage", toml::table{{"cores", dealt[log]}});
   settings.insert("clients", toml::table{{"cores", dealt[clients]},
