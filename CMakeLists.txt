@@ -11,7 +11,8 @@ foreach(layer
     src/protocol/log src/state/writes src/io/wal src/state/snapshot src/io/disk src/io/transfer
     src/protocol/repair src/protocol/freshness src/protocol/flow src/protocol/election
     src/protocol/health src/protocol/site src/protocol/replication
-    src/server/trace src/server/config src/server/feed src/server/resp src/server/metrics
+    src/server/trace src/server/config src/server/feed src/server/excerpts
+    src/server/resp src/server/metrics
     src/server/partner src/server/node
     src/admin/bulk src/admin/status src/admin/deploy src/admin/cli src/admin/commands
     testing/fault testing/sim testing/lab testing/bench testing/torture testing/commands testing/stand_in

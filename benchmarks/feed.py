@@ -63,11 +63,12 @@ class Rig:
         self.folder = Path(stack.enter_context(scratch(ARGUMENTS.scratch)))
         self._dir = stack.enter_context(scratch("/var/tmp"))
         own, self.aside = (CORES, CORES * aside) if ARGUMENTS.quick else (CORES[:-aside], CORES[-aside:])
-        sizes = ("--memory", "128MiB", *SLEEPING) if ARGUMENTS.quick else ("--memory", "768MiB", *options)
+        sizes = ("--memory", "128MiB", *SLEEPING) if ARGUMENTS.quick else options
         replicas = () if "--replicas" in sizes else ("--replicas", 6)
         stack.callback(self.lab, "down")
-        self.lab("up", "--owner", os.getpid(), "--cores", listed(own), *replicas, *sizes,
-                 "--memory-disks", f"{scaled(6, 4)}GiB")
+        disks = () if "--memory-disks" in sizes else ("--memory-disks", f"{scaled(6, 4)}GiB")
+        memory = () if "--memory" in sizes else ("--memory", "768MiB")
+        self.lab("up", "--owner", os.getpid(), "--cores", listed(own), *replicas, *memory, *disks, *sizes)
         self.nodes = self.status()
         self.servers = ["{host}:{port}".format(**node) for node in self.nodes]
         self.client = stack.enter_context(Client(self.servers, name="rig", timeout=60))
@@ -78,11 +79,12 @@ class Rig:
     def status(self) -> Any:
         return json.loads(self.lab("status", "--json"))["nodes"]
 
-    def seat_clients(self, node: int, core: int) -> None:
+    def seat_clients(self, node: int, *cores: int, settings: Sequence[str] = ()) -> None:
         """A lab's plain replicas otherwise serve clients on the cores of every voter's checkpoints."""
         self.lab("kill", node)
-        self.lab("start", node, f"--set=clients.cores=[{core}]")
-        self.lab("wait", node)
+        self.lab("start", node, f"--set=clients.cores={list(cores)}", f"--set=clients.threads={len(cores)}",
+                 *(f"--set={each}" for each in settings))
+        self.lab("wait", node, "--timeout", "600s")
 
     def start(self, cores: Sequence[int], *command: object) -> Any:
         child = subprocess.Popen(["taskset", "-c", listed(cores), *map(str, command)], text=True,
@@ -345,14 +347,70 @@ def bindings() -> None:
             report(f"bindings: {keys:,} keys, start and save {started:.2f} s, resume {opening / 1e9:.2f} s")
 
 
+def crowd() -> None:
+    """1,000 consumers of separate prefixes get their writes within 5 ms at p99, at 1.5 million a second."""
+    offered = scaled(ARGUMENTS.writes, 20_000)
+    with rig_with(12, "--replicas", 5) as rig:
+        # If 1% of the writes are theirs, most consumers are quiet at any moment.
+        for threads, share in ((1, 0.01), (1, 1), (4, 1)):
+            rig.seat_clients(5, *rig.aside[:threads])
+            for count in (scaled(100, 10), scaled(1000, 100)):
+                [[carried, failed, *lags]] = numbers_from(
+                    rig.start(rig.aside[4:], PROGRAMS / "crowd", count, offered, share, scaled(3, 1),
+                              rig.nodes[5]["host"], rig.nodes[5]["port"], *rig.servers[:5]))
+                report(f"crowd: {count} on {threads} threads, {share:.0%} of {carried:,} writes/s, "
+                       f"{failed} gone, p50/p99/max {'/'.join(map(str, lags))} us",
+                       failed == 0 and carried >= 0.98 * 1.5e6 and lags[1] <= 5000)
+
+
+def readers() -> None:
+    """Four threads make 5 million reads a second of one mirror."""
+    for keys in (scaled(210_000, 3000), scaled(2_100_000, 30_000)):
+        with rig_with(8, "--replicas", 5, "--memory", "1536MiB") as rig:
+            rig.seat_clients(5, rig.aside[0])
+            numbers_from(rig.start(rig.aside, PROGRAMS / "mirrors", "load", keys, *rig.servers))
+            for writes in (1, scaled(500_000, 10_000)):
+                writer = rig.start(rig.aside[1:2], PROGRAMS / "mirrors", "write", keys, writes, *rig.servers)
+                [[one, four, pairs, batched]] = numbers_from(
+                    rig.start(rig.aside[2:], PROGRAMS / "mirrors", "read", keys, rig.servers[5]))
+                numbers_from(writer)
+                report(f"readers: {keys:,} keys, {writes:,} writes/s, M reads/s: one thread {one / 1e6:.2f}, "
+                       f"four {four / 1e6:.2f}, of two keys {pairs / 1e6:.2f}, batched {batched / 1e6:.2f}",
+                       four >= 5e6)
+
+
+def starts() -> None:
+    """100 mirrors of 30 keys each start within a second, beside 100,000 writes a second."""
+    for keys in (scaled(ARGUMENTS.keys // 10, 3000), scaled(ARGUMENTS.keys, 30_000)):
+        # Only the primary and the replica have tables, so that 30 million keys fit one machine.
+        with rig_with(12, "--replicas", 5, "--stand-ins", "1-4", "--memory", 2**25 + 520 * keys,
+                      "--memory-disks", "4GiB") as rig:
+            ends = rig.servers[0], rig.servers[5]
+            numbers_from(rig.start(rig.aside, PROGRAMS / "mirrors", "load", keys, ends[0]))
+            for patterns in ([], ["pos:?:*"]):
+                rig.seat_clients(5, rig.aside[0], settings=[f"find.patterns={json.dumps(patterns)}",
+                                                            f"find.memory={2**20 + 20 * keys}"])
+                writer = rig.start(rig.aside[1:2], PROGRAMS / "mirrors", "write", keys,
+                                   scaled(100_000, 10_000), ends[0])
+                (one, listing), (all_us, _) = (
+                    numbers_from(rig.start(rig.aside[2:], PROGRAMS / "mirrors", "start", count, ends[1]))[0]
+                    for count in (1, ARGUMENTS.mirrors))
+                numbers_from(writer)
+                report(f"starts: {keys:,} keys, {'a' if patterns else 'no'} group, ms for one mirror "
+                       f"{one / 1e3:.0f}, for {ARGUMENTS.mirrors} {all_us / 1e3:.0f}, for a listing "
+                       f"{listing / 1e3:.1f}", ARGUMENTS.mirrors >= 100 and all_us <= 1e6)
+
+
 SLEEPING = ("--idle", "sleep", "--set", "timers.scale=10", "--set", "timers.staleness=50ms")
-PARTS = {part.__name__: part for part in (faults, rate, stalled, wait, bindings)}
+PARTS = {part.__name__: part for part in (faults, rate, stalled, wait, bindings, crowd, readers, starts)}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("parts", nargs="+", choices=["all", *PARTS])
     parser.add_argument("--quick", action="store_true", help="only check the answers, at a small size")
-    parser.add_argument("--writes", type=int, default=1_500_000, help="offered each second in `rate`")
+    parser.add_argument("--writes", type=int, default=1_500_000, help="a second, in `rate` and `crowd`")
+    parser.add_argument("--keys", type=int, default=30_000_000, help="in the larger table of `starts`")
+    parser.add_argument("--mirrors", type=int, default=100, help="that start together in `starts`")
     parser.add_argument("--scratch", default="/dev/shm", help="the folder for mirrors and exports")
     ARGUMENTS = parser.parse_args()
     with scratch("/var/tmp") as programs:

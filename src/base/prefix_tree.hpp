@@ -1,6 +1,9 @@
 #pragma once
 
+#include <emmintrin.h>
+
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <optional>
 #include <string>
@@ -62,14 +65,22 @@ class PrefixTree {
  private:
   struct Node {
     // The number of children, if none has that initial.
-    std::size_t place_of(char initial) const { return std::min(initials.find(initial), initials.size()); }
+    std::size_t place_of(char initial) const {
+      for (std::size_t at = 0; at < children.size(); at += sizeof(__m128i)) {
+        const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&initials[at]));
+        if (const unsigned equal = _mm_movemask_epi8(_mm_cmpeq_epi8(some, _mm_set1_epi8(initial))))
+          return std::min(at + std::countr_zero(equal), children.size());
+      }
+      return children.size();
+    }
     void adopt(std::unique_ptr<Node> child) {
-      initials += child->label.front();
+      initials.resize(children.size() + sizeof(__m128i));
+      initials[children.size()] = child->label.front();
       children.push_back(std::move(child));
     }
 
     std::string label;       // What its prefix adds to its parent's.
-    std::string initials{};  // Of its children's labels.
+    std::string initials{};  // Of its children's labels, and then padding.
     std::vector<std::unique_ptr<Node>> children{};
     std::optional<Value> value{};
   };

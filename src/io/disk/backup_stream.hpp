@@ -4,6 +4,7 @@
 
 #include "base/io.hpp"
 #include "disk/disk.hpp"
+#include "snapshot/scanner.hpp"
 
 namespace tidecast::disk {
 
@@ -14,6 +15,7 @@ namespace tidecast::disk {
 // In that case it runs ahead, into a spool under $TMPDIR or /var/tmp. That leaves a voter's `disk` the room
 // that it may need.
 void send_backup(snapshot::Feed& feed, const Sink& sink, const std::stop_token& stop,
-                 const Disk* disk = nullptr, snapshot::Purpose purpose = snapshot::Purpose::client);
+                 const Disk* disk = nullptr, snapshot::Purpose purpose = snapshot::Purpose::client,
+                 const snapshot::Scan& scan = nullptr);
 
 }  // namespace tidecast::disk

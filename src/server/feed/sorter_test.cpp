@@ -26,7 +26,10 @@ TEST(PrefixTree, FindsWhatASearchOfAllPrefixesFinds) {
   PrefixTree<std::string> tree;
   std::set<std::string> all;
   for (int step = 0; step < 30'000; ++step) {
-    const std::string prefix = draw_text(random, 0, 4), key = draw_text(random, 0, 6);
+    // Some nodes get a child for nearly every byte.
+    const std::string start = random.chance(0.1) ? std::string(1, static_cast<char>(random.next())) : "";
+    const std::string prefix = start + draw_text(random, 0, start.empty() ? 4 : 0),
+                      key = start + draw_text(random, 0, 6);
     if (all.erase(prefix) > 0) {
       tree.erase(prefix);
     } else if (random.chance(step % 10'000 < 5000 ? 0.9 : 0.02)) {

@@ -182,11 +182,16 @@ bool Front::retire_voters(std::bitset<kVoters> voters, std::optional<Tenures>& b
 
 void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) { send_current(sink, stop, false); }
 
+void Front::send_part(const Sink& sink, const std::stop_token& stop, const snapshot::Scan& scan) {
+  send_current(sink, stop, false, scan);
+}
+
 void Front::send_warm_snapshot(const Sink& sink, const std::stop_token& stop) {
   send_current(sink, stop, true);
 }
 
-void Front::send_current(const Sink& sink, const std::stop_token& stop, bool may_be_warm) {
+void Front::send_current(const Sink& sink, const std::stop_token& stop, bool may_be_warm,
+                         const snapshot::Scan& scan) {
   // A node that serves holds every write acknowledged before the request, give or take the staleness bound.
   for (const Instant limit = Clock::now() + 10 * config_.timers.probe;; std::this_thread::sleep_for(1ms)) {
     const Report report = mailbox_.ask([&] { return peer_.report(Clock::now()); });
@@ -195,7 +200,7 @@ void Front::send_current(const Sink& sink, const std::stop_token& stop, bool may
     if (report.serving && !machine_.table().view().was_held()) break;
     if (Clock::now() > limit) fail("STALE {} 0", table::name(report.condition));
   }
-  disk::send_backup(machine_.feed(), sink, stop, machine_.disk());
+  disk::send_backup(machine_.feed(), sink, stop, machine_.disk(), snapshot::Purpose::client, scan);
 }
 
 void Front::send_last_known(const Sink& sink, const std::stop_token& stop) {

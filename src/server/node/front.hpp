@@ -50,11 +50,13 @@ class Front final : public resp::Backend {
   void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
   bool retire_voters(std::bitset<kVoters> voters, std::optional<Tenures>& before) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
+  void send_part(const Sink& sink, const std::stop_token& stop, const snapshot::Scan& scan) override;
   void send_warm_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_last_known(const Sink& sink, const std::stop_token& stop) override;
 
  private:
-  void send_current(const Sink& sink, const std::stop_token& stop, bool may_be_warm);
+  void send_current(const Sink& sink, const std::stop_token& stop, bool may_be_warm,
+                    const snapshot::Scan& scan = nullptr);
   Vitals vitals() const;
 
   const config::Config& config_;

@@ -3,7 +3,6 @@
 
 #include "resp/info.hpp"
 #include "resp/session.hpp"
-#include "snapshot/excerpt.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::resp {
@@ -12,6 +11,14 @@ namespace {
 constexpr std::size_t kMostBackgroundCommands = 16;  // For each server thread.
 static_assert(snapshot::Feed::kMostTaps < kMostBackgroundCommands,
               "streams leave room for HANDOVER and CAPACITY");
+
+Ration::Share take_place(ExportPlaces& places, const std::string& user, Role role) {
+  Ration::Share place = places.for_all.take(user);
+  if (!place && role == Role::admin) place = places.for_admins.take();
+  if (!place)
+    fail("ERR busy: this node is running all the exports that it can: try again, or on another node");
+  return place;
+}
 
 // Stock clients that choose among nodes ask for this section, and look for these words.
 void use_redis_role(Fields& fields) {
@@ -140,11 +147,13 @@ Wait Session::snapshot(Words words) {
                     : is(words[1], "LASTKNOWN") ? &Backend::send_last_known
                                                 : nullptr;
   if (!send) fail("ERR unknown option {}: SNAPSHOT takes LASTKNOWN or WARM", quote(words[1]));
-  return start_stream(
-      [&backend = context_.services.backend, send](const Sink& sink, const std::stop_token& stop) {
+  const Wait wait = start_background(
+      with_file([&backend = context_.services.backend, send](const Sink& sink, const std::stop_token& stop) {
         (backend.*send)(sink, stop);
         return std::nullopt;
-      });
+      }));
+  streamed_at_ = context_.now;
+  return wait;
 }
 
 Wait Session::export_keys(Words words) {
@@ -154,39 +163,37 @@ Wait Session::export_keys(Words words) {
     check_key(prefix);
     scope_.check_read_under(prefix);
   }
-  Ration::Share place = context_.services.exports.take(writer_.user);
-  if (!place && role_ == Role::admin) place = context_.services.admins_exports.take();
-  if (!place)
-    fail("ERR busy: this node is running all the exports that it can: try again, or on another node");
+  Services& services = context_.services;
+  const Ration::Share place = take_place(services.exports, writer_.user, role_);
   if (!log_command(words)) return Wait::later;
-  return start_stream(
-      [&backend = context_.services.backend, prefixes, place](const Sink& sink, const std::stop_token& stop) {
-        snapshot::ExcerptWriter excerpt(prefixes, sink);
-        backend.send_snapshot([&](Bytes piece) { excerpt.take(piece); }, stop);
-        return std::nullopt;
-      });
+  launch(with_file([&services, prefixes, place, user = writer_.user, role = role_](
+                       const Sink& sink, const std::stop_token& stop) {
+           if (services.passes.send_shared(prefixes, sink, stop)) return std::nullopt;
+           const Ration::Share large = take_place(services.large_exports, user, role);
+           services.passes.send_alone(prefixes, sink, stop);
+           return std::nullopt;
+         }),
+         BackgroundCommand::Output::bulk_strings);
+  streamed_at_ = context_.now;
+  return Wait::turn;
 }
 
-// Each holds a spool open.
-Wait Session::start_stream(BackgroundCommand::Job job) {
+// A stream holds a spool open.
+BackgroundCommand::Job Session::with_file(BackgroundCommand::Job job) {
   const Ration::Share file = context_.services.files.take();
   if (!file) fail("ERR busy: clients hold all the open files that this node can spare");
-  const Wait wait =
-      start_background([file, job = std::move(job)](const Sink& sink, const std::stop_token& stop) {
-        return job(sink, stop);
-      });
-  streamed_at_ = context_.now;
-  return wait;
+  return
+      [file, job = std::move(job)](const Sink& sink, const std::stop_token& stop) { return job(sink, stop); };
 }
 
 Wait Session::start_background(BackgroundCommand::Job job, BackgroundCommand::Output output) {
   if (context_.backgrounds >= kMostBackgroundCommands) {
-    fail(
-        "ERR busy: {} SNAPSHOT, EXPORT, ONCENAMES, CAPACITY, RETIRE or HANDOVER commands are already running",
-        kMostBackgroundCommands);
+    fail("ERR busy: {} SNAPSHOT, ONCENAMES, CAPACITY, RETIRE or HANDOVER commands are already running",
+         kMostBackgroundCommands);
   }
   launch(std::move(job), output);
   ++context_.backgrounds;
+  is_background_counted_ = true;
   return Wait::turn;
 }
 
@@ -210,8 +217,7 @@ Wait Session::attend_background() {
 }
 
 void Session::end_background() {
-  // Large reads are limited by the memory that they hold, and the others by their number.
-  if (background_ && large_read_bytes_ == 0) --context_.backgrounds;
+  if (std::exchange(is_background_counted_, false)) --context_.backgrounds;
   context_.memory.refund(std::exchange(large_read_bytes_, 0));
   background_.reset();
   streamed_at_.reset();

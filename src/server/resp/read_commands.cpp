@@ -485,7 +485,8 @@ Wait Session::list(Words words) {
   if (!admits_read()) return refuse_read(unadmitted(), wanted);
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
     return refuse_read(now, wanted);
-  const Listing page = !waiting_read_ && context_.table.header().decided == 0
+  const bool may_ask_group = !cursor && !context_.services.config.find.patterns.empty();
+  const Listing page = !may_ask_group && !waiting_read_ && context_.table.header().decided == 0
                            ? context_.reader.list(words[1], cursor)
                            : try_or_park([&](WaitingRead& read, bool has_waited) {
                                return read.list(Clock::now(), has_waited, words[1], cursor);

@@ -65,21 +65,29 @@ TEST_F(Security, StalledExportsLeaveOtherUsersTheirsAndAnOperatorItsCommands) {
   write_passwords("default read r\nsecond read s\nthird read t\nops admin a\n");
   node->snapshot_hangs = true;
   std::vector<TestClient> clients;
-  const auto send = [&](const std::string& login, const char* command) -> const TestClient& {
+  const auto send = [&](const std::string& login, const std::string& command) -> const TestClient& {
     clients.emplace_back(connect_raw()).expect(login + command, "+OK\r\n");
     return clients.back();
   };
-  for (int mirror = 0; mirror < 20; ++mirror) send("AUTH r\n", "EXPORT k\n");
+  const auto expect_begun = [&](std::size_t count) {
+    EXPECT_TRUE(eventually([&] { return node->snapshots_begun == count; })) << count;
+  };
+  const std::string large = request({"EXPORT", ""}), small = "EXPORT k\n";
+  for (int mirror = 0; mirror < 6; ++mirror) send("AUTH r\n", large);
+  expect_begun(6);
+  EXPECT_THAT(send("AUTH r\n", large).line(), StartsWith("-ERR busy"));
+  for (int mirror = 0; mirror < 250; ++mirror) send("AUTH r\n", small);
   EXPECT_THAT(clients.back().line(), StartsWith("-ERR busy"));
+  expect_begun(7);
   for (const char* login : {"AUTH second s\n", "AUTH third t\n"}) {
     const auto begun = node->snapshots_begun.load();
-    send(login, "EXPORT k\n");
-    EXPECT_TRUE(eventually([&] { return node->snapshots_begun > begun; }));
+    send(login, large);
+    expect_begun(begun + 1);
   }
-  for (const char* stream : {"EXPORT k\n", "EXPORT k\n", "SNAPSHOT\n", "SNAPSHOT\n"})
+  for (const std::string& stream : {large, large, request({"SNAPSHOT"}), request({"SNAPSHOT"})})
     send("AUTH ops a\n", stream);
   EXPECT_EQ(send("AUTH ops a\n", "HANDOVER 1\n").line(), ":1");
-  EXPECT_TRUE(eventually([&] { return node->snapshots_begun == snapshot::Feed::kMostTaps; }));
+  expect_begun(snapshot::Feed::kMostTaps - 1);  // The last is for exports that groups cover.
 }
 
 TEST_F(Security, GuessingAndLargeRequestsBeforeLoginCloseTheConnection) {

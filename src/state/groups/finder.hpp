@@ -16,6 +16,7 @@ class Finder {
   explicit Finder(const table::View& view, std::size_t most_bytes = kMostBytes)
       : view_(view), viewer_(view, kMostKeys), most_bytes_(most_bytes) {}
 
+  bool cover(std::string_view prefix, Search& search) { return members_.cover(view_, prefix, search); }
   // `now` was read before this call. The result is valid until the next call.
   GroupPage find(Instant now, const Search& search);
   // Another try at the same search, which keeps what has not changed.

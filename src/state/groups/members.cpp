@@ -25,13 +25,12 @@ void Search::assign(std::string_view of_pattern, Pattern::Parts with_parts, std:
   parts.assign(with_parts.begin(), with_parts.end());
   cursor = from_cursor;
   after = after_number;
+  prefix.clear();
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): once.
 Reading Members::gather(const table::View& view, const Search& search, std::size_t most_keys) {
-  region_ = Region(view.at(view.size()), view.size() - view.first_entry());
-  writers_ = view.shadow() ? Groups::of(view.shadow()->annex()) : nullptr;
-  if (const Reading refusal = find_tree(search); !refusal || !pattern_) return refusal;
+  if (const Reading refusal = find_tree(view, search); !refusal || !pattern_) return refusal;
 
   // A find may wait for its number through many tries, so those copy nothing.
   const std::uint64_t applied = view.header().applied;
@@ -59,12 +58,36 @@ Reading Members::gather(const table::View& view, const Search& search, std::size
   return {};
 }
 
-Reading Members::find_tree(const Search& search) {
+Reading Members::open(const table::View& view, std::uint32_t& trees, Bytes& patterns) {
+  region_ = Region(view.at(view.size()), view.size() - view.first_entry());
+  writers_ = view.shadow() ? Groups::of(view.shadow()->annex()) : nullptr;
   if (region_.check_of(kDirectory) == 0 && !writers_) return kNoPattern;
   if (!load_root(kDirectory)) return kDamaged;
   if (node_.kind == Kind::lost) return kLoading;
-  Bytes directory = to_bytes(node_.bytes());
-  const std::uint32_t trees = take<std::uint32_t>(directory).value_or(0);
+  patterns = to_bytes(node_.bytes());
+  trees = take<std::uint32_t>(patterns).value_or(0);
+  return {};
+}
+
+bool Members::cover(const table::View& view, std::string_view prefix, Search& search) {
+  std::uint32_t trees = 0;
+  Bytes directory;
+  if (prefix.empty() || !open(view, trees, directory)) return false;
+  while (const std::optional<std::uint8_t> size = take<std::uint8_t>(directory)) {
+    const Pattern pattern(to_text(directory.first(*size)));
+    directory = directory.subspan(*size);
+    if (!pattern.covers(prefix, parts_)) continue;
+    search.assign(pattern.text(), parts_, {}, {});
+    search.prefix = prefix;
+    return true;
+  }
+  return false;
+}
+
+Reading Members::find_tree(const table::View& view, const Search& search) {
+  std::uint32_t trees = 0;
+  Bytes directory;
+  if (const Reading refusal = open(view, trees, directory); !refusal) return refusal;
   std::size_t number = 0;
   for (;; ++number) {
     const std::optional<std::uint8_t> size = take<std::uint8_t>(directory);
@@ -76,8 +99,10 @@ Reading Members::find_tree(const Search& search) {
     pattern_.emplace(search.pattern, number);
 
   parts_.assign(search.parts.begin(), search.parts.end());
-  if (const std::string_view wrong = pattern_->make_start(parts_, search.cursor, start_); !wrong.empty())
-    return {.refusal = Refusal::invalid, .reason = wrong};
+  std::string_view wrong = pattern_->make_start(parts_, search.prefix, start_);
+  shared_bytes_ = start_.text().size();
+  if (wrong.empty() && !search.cursor.empty()) wrong = pattern_->make_start(parts_, search.cursor, start_);
+  if (!wrong.empty()) return {.refusal = Refusal::invalid, .reason = wrong};
   root_ = root_of(start_.group(), trees);
   return {};
 }
@@ -112,7 +137,7 @@ bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::siz
       const Node::Spot spot = node_.find(start_.text());
       Node::Cursor cursor(node_, spot.place, start_.text());
       if (spot.is_equal && skips_start) cursor.advance();
-      while (cursor.advance() && cursor.item().starts_with(start_.group())) {
+      while (cursor.advance() && is_wanted(cursor.item())) {
         if (ends_.size() == most_keys) return has_more_ = true;
         pattern.append_key(cursor.item(), text_);
         ends_.push_back(text_.size());
@@ -141,7 +166,7 @@ bool Members::counts_a_large_group() {
     }
     Leaf& leaf = witnesses_.emplace_back(Leaf{link});
     Node::Cursor cursor(node_, node_.find(start_.text()).place, start_.text());
-    while (cursor.advance() && cursor.item().starts_with(start_.group())) ++leaf.keys;
+    while (cursor.advance() && is_wanted(cursor.item())) ++leaf.keys;
     count += leaf.keys;
   }
   return count > kMostKeys;
@@ -155,7 +180,7 @@ void Members::descend() {
   };
   if (!spot.is_equal && spot.place != 0) add(spot.before);
   Node::Cursor cursor(node_, spot.place, start_.text());
-  while (cursor.advance() && cursor.item().starts_with(start_.group())) add(cursor.place());
+  while (cursor.advance() && is_wanted(cursor.item())) add(cursor.place());
   std::reverse(pending_.begin() + first, pending_.end());
 }
 

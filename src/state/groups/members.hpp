@@ -17,6 +17,7 @@ struct Search {
   std::vector<std::string> parts;
   std::string cursor;
   SequenceNumber after{};
+  std::string prefix{};  // Only the group's keys that start with it. See Members::cover().
 };
 
 // One page of a group's keys, copied from its tree while the writer runs. It remembers the leaves that they
@@ -24,6 +25,9 @@ struct Search {
 class Members {
  public:
   static constexpr std::size_t kMostKeys = 1000;
+
+  // Makes `search` find all the table's keys that start with `prefix`. False if no one group has them all.
+  bool cover(const table::View& view, std::string_view prefix, Search& search);
 
   // One try. The refusal is `stale` if the tree is damaged or being changed. A first page ends before
   // kMostKeys only if the group has more than those, and it holds only at numbers at which that is so.
@@ -53,7 +57,12 @@ class Members {
     std::uint32_t keys = 0;  // Of the group.
   };
 
-  Reading find_tree(const Search& search);
+  // The rest of the directory is then in `patterns`.
+  Reading open(const table::View& view, std::uint32_t& trees, Bytes& patterns);
+  bool is_wanted(std::string_view item) const {
+    return item.starts_with(start_.text().substr(0, shared_bytes_));
+  }
+  Reading find_tree(const table::View& view, const Search& search);
   std::optional<Link> load_root(std::uint32_t block);
   bool load_node(Link link);
   bool walk(Link link, const Pattern& pattern, bool skips_start, std::size_t most_keys);
@@ -68,6 +77,7 @@ class Members {
   std::optional<Pattern> pattern_;
   std::vector<std::string_view> parts_;
   Item start_;
+  std::size_t shared_bytes_ = 0;  // Of `start_`, with which all the wanted items begin.
   std::uint32_t root_ = 0;
   std::uint64_t root_check_ = 0;
 

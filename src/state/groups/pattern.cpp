@@ -73,6 +73,17 @@ void Pattern::append_key(std::string_view item, std::string& to) const {
   }
 }
 
+// The prefix must reach the last part, since a key that lacks a colon before that does not match.
+bool Pattern::covers(std::string_view prefix, std::vector<std::string_view>& parts) const {
+  parts.clear();
+  for (const Part& part : keys_.parts().first(keys_.parts().size() - 1)) {
+    const std::string_view bytes = take_part(prefix, false);
+    if (part.kind == Kind::literal ? bytes != part.literal : bytes.empty()) return false;
+    if (part.kind == Kind::question_mark) parts.push_back(bytes.substr(0, bytes.size() - 1));
+  }
+  return keys_.parts().back().kind == Kind::star;
+}
+
 std::string Pattern::common_prefix(Parts parts) const {
   std::string prefix;
   auto part = parts.begin();

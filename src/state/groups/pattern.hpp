@@ -50,6 +50,8 @@ class Pattern {
   std::string_view make_start(Parts parts, std::string_view cursor, Item& item) const;
   void append_key(std::string_view item, std::string& to) const;
 
+  // Whether every key that starts with `prefix` is of one group, whose `?` parts it then gives.
+  bool covers(std::string_view prefix, std::vector<std::string_view>& parts) const;
   // What all keys of that group start with.
   std::string common_prefix(Parts parts) const;
 

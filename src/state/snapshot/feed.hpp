@@ -29,7 +29,7 @@ struct Agreement {
 // These methods are for the thread that writes the table. They never block, and cost a load when idle.
 class Feed {
  public:
-  static constexpr std::size_t kMostTaps = 12;  // For clients.
+  static constexpr std::size_t kMostTaps = 14;  // For clients.
   static constexpr std::size_t kMostCatchUps = 2;
   class Tap;
 

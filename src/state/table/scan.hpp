@@ -12,9 +12,11 @@ namespace tidecast::table {
 // at least once, and exactly once if nothing changes. Discarded spans come as an entry in Space::system,
 // and put() takes them back. Throws on damage, or if the table is cleared or rewound during the call.
 // Unless it `waits` for a change to end, an entry that fails its check is damaged.
+// With a sieve, it passes over the keys that this rejects. It verifies those keys, but not their values.
 using Visitor = std::function<void(const BareKey&, const Entry&)>;
+using Sieve = std::function<bool(const BareKey&)>;
 std::optional<std::uint64_t> scan(const Storage& storage, std::uint64_t cursor, std::size_t bytes, bool waits,
-                                  const Visitor& visit);
+                                  const Visitor& visit, const Sieve& is_wanted);
 
 // On a primary, a scan meets writes that are not committed. This tells when they are. Make it before the
 // scan's first call.

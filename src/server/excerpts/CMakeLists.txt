@@ -1,0 +1,1 @@
+tidecast_layer(excerpts USES base layouts table groups snapshot)
