@@ -5,6 +5,7 @@ It needs root, 32 cores, 64 GB, and the build's target tidecast_c. See docs/test
 """
 import argparse
 import base64
+import itertools
 import json
 import os
 import random
@@ -56,9 +57,12 @@ def build(folder: Path) -> dict[str, list[object]]:
 
 
 class Rig:
-    """A lab on the first cores. The last ones, `aside`, stand for the consumers' machines."""
+    """A lab on the first cores. The last ones, `aside`, stand for the consumers' machines.
 
-    def __init__(self, stack: ExitStack, aside: int, *options: object) -> None:
+    A quick run leaves out the `options`, but not those in `always`.
+    """
+
+    def __init__(self, stack: ExitStack, aside: int, *options: object, always: Sequence[str] = ()) -> None:
         self._stack = stack
         self.folder = Path(stack.enter_context(scratch(ARGUMENTS.scratch)))
         self._dir = stack.enter_context(scratch("/var/tmp"))
@@ -68,7 +72,8 @@ class Rig:
         stack.callback(self.lab, "down")
         disks = () if "--memory-disks" in sizes else ("--memory-disks", f"{scaled(6, 4)}GiB")
         memory = () if "--memory" in sizes else ("--memory", "768MiB")
-        self.lab("up", "--owner", os.getpid(), "--cores", listed(own), *replicas, *memory, *disks, *sizes)
+        self.lab("up", "--owner", os.getpid(), "--cores", listed(own), *replicas, *memory, *disks, *sizes,
+                 *always)
         self.nodes = self.status()
         self.servers = ["{host}:{port}".format(**node) for node in self.nodes]
         self.client = stack.enter_context(Client(self.servers, name="rig", timeout=60))
@@ -79,12 +84,11 @@ class Rig:
     def status(self) -> Any:
         return json.loads(self.lab("status", "--json"))["nodes"]
 
-    def seat_clients(self, node: int, *cores: int, settings: Sequence[str] = ()) -> None:
+    def seat_clients(self, node: int, *cores: int) -> None:
         """A lab's plain replicas otherwise serve clients on the cores of every voter's checkpoints."""
         self.lab("kill", node)
-        self.lab("start", node, f"--set=clients.cores={list(cores)}", f"--set=clients.threads={len(cores)}",
-                 *(f"--set={each}" for each in settings))
-        self.lab("wait", node, "--timeout", "600s")
+        self.lab("start", node, f"--set=clients.cores={list(cores)}", f"--set=clients.threads={len(cores)}")
+        self.lab("wait", node)
 
     def start(self, cores: Sequence[int], *command: object) -> Any:
         child = subprocess.Popen(["taskset", "-c", listed(cores), *map(str, command)], text=True,
@@ -118,9 +122,9 @@ class Rig:
 
 
 @contextmanager
-def rig_with(aside: int, *options: object) -> Iterator[Rig]:
+def rig_with(aside: int, *options: object, always: Sequence[str] = ()) -> Iterator[Rig]:
     with ExitStack() as stack:
-        yield Rig(stack, aside, *options)
+        yield Rig(stack, aside, *options, always=always)
 
 
 def listed(cores: Iterable[int]) -> str:
@@ -383,22 +387,23 @@ def starts() -> None:
     """100 mirrors of 30 keys each start within a second, beside 100,000 writes a second."""
     for keys in (scaled(ARGUMENTS.keys // 10, 3000), scaled(ARGUMENTS.keys, 30_000)):
         # Only the primary and the replica have tables, so that 30 million keys fit one machine.
-        with rig_with(12, "--replicas", 5, "--stand-ins", "1-4", "--memory", 2**25 + 520 * keys,
-                      "--memory-disks", "4GiB") as rig:
-            ends = rig.servers[0], rig.servers[5]
-            numbers_from(rig.start(rig.aside, PROGRAMS / "mirrors", "load", keys, ends[0]))
-            for patterns in ([], ["pos:?:*"]):
-                rig.seat_clients(5, rig.aside[0], settings=[f"find.patterns={json.dumps(patterns)}",
-                                                            f"find.memory={2**20 + 20 * keys}"])
-                writer = rig.start(rig.aside[1:2], PROGRAMS / "mirrors", "write", keys,
-                                   scaled(100_000, 10_000), ends[0])
-                (one, listing), (all_us, _) = (
-                    numbers_from(rig.start(rig.aside[2:], PROGRAMS / "mirrors", "start", count, ends[1]))[0]
-                    for count in (1, ARGUMENTS.mirrors))
-                numbers_from(writer)
-                report(f"starts: {keys:,} keys, {'a' if patterns else 'no'} group, ms for one mirror "
-                       f"{one / 1e3:.0f}, for {ARGUMENTS.mirrors} {all_us / 1e3:.0f}, for a listing "
-                       f"{listing / 1e3:.1f}", ARGUMENTS.mirrors >= 100 and all_us <= 1e6)
+        settings = ['find.patterns=["pos:?:*"]', f"find.memory={2**20 + 20 * keys}"]
+        places = [f"clients.cores={CORES[-12:-11]}", "clients.threads=1"]
+        options = ["--replicas", 5, "--stand-ins", "1-4", "--memory", 2**25 + 520 * keys, "--memory-disks",
+                   "4GiB", "--set=storage.checkpoint_after=64GiB", *(f"--set=5:{each}" for each in places)]
+        with rig_with(12, *options, always=[f"--set=5:{each}" for each in settings]) as rig:
+            primary, replica = rig.servers[0], rig.servers[5]
+            numbers_from(rig.start(rig.aside[1:], PROGRAMS / "mirrors", "load", keys, primary))
+            rig.lab("wait", 5)
+            writer = rig.start(rig.aside[1:2], PROGRAMS / "mirrors", "write", keys, scaled(100_000, 10_000),
+                               primary)
+            for verb, count in itertools.product(("covered", "uncovered"), (1, ARGUMENTS.mirrors)):
+                [[started_us, listed_us]] = numbers_from(
+                    rig.start(rig.aside[2:], PROGRAMS / "mirrors", verb, count, replica))
+                listing = f", a listing {listed_us / 1e3:.1f}" if count == 1 else ""
+                report(f"starts: {keys:,} keys, {count} {verb}, {started_us / 1e3:.0f} ms{listing}",
+                       started_us <= 1e6 if count >= 100 else None)
+            numbers_from(writer)
 
 
 SLEEPING = ("--idle", "sleep", "--set", "timers.scale=10", "--set", "timers.staleness=50ms")

@@ -3,7 +3,7 @@
 // A write adds to one of an account's positions what it takes from the next. So each pair sums to zero.
 #include <algorithm>
 #include <array>
-#include <atomic>
+#include <charconv>
 #include <cmath>
 #include <cstring>
 #include <future>
@@ -20,6 +20,13 @@ constexpr std::size_t kPositions = 30, kValueBytes = 400, kLoaders = 6;
 std::string prefix_of(std::size_t account) { return "pos:" + std::to_string(10'000'000 + account) + ':'; }
 std::string key_of(std::size_t position) {
   return prefix_of(position / kPositions) + std::to_string(10 + position % kPositions);
+}
+
+// The same in place of another key, since a table of all keys would cost each read a cache miss.
+std::string_view spell(std::size_t position, std::string& key) {
+  std::to_chars(&key[4], &key[12], 10'000'000 + position / kPositions);
+  std::to_chars(&key[13], &key[15], 10 + position % kPositions);
+  return key;
 }
 
 // A value is its quantity, and then its position's number.
@@ -89,13 +96,17 @@ void write(std::size_t keys, double rate, const Arguments& servers) {
   settle(client, 0);
 }
 
-// usage: start MIRRORS SERVER. It prints the microseconds until all have started, and those of one listing.
-void start(std::size_t count, const Arguments& servers) {
+// usage: covered|uncovered MIRRORS SERVER. It prints the microseconds until all have started, and for a lone
+// one also those of a listing. A prefix without its last colon has the same keys, but no group covers it.
+void start(std::size_t count, bool is_covered, const Arguments& servers) {
+  const auto asked_for = [&](std::size_t account) {
+    return prefix_of(account).substr(0, is_covered ? 13 : 12);
+  };
   tidecast::Client client({.servers = servers, .timeout = 5min});
   const std::int64_t began = now_ns();
   std::vector<std::optional<tidecast::Mirror>> mirrors(count);
   in_threads(count, [&](std::size_t account) -> std::int64_t {
-    mirrors[account] = client.mirror({.prefixes = {prefix_of(account)}, .staleness = 2s});
+    mirrors[account] = client.mirror({.prefixes = {asked_for(account)}, .staleness = 2s});
     return 0;
   });
   const std::int64_t started = now_ns();
@@ -114,16 +125,18 @@ void start(std::size_t count, const Arguments& servers) {
     check(mirrors[account]->list("", 0).values.size() == kPositions, "a mirror has other keys");
   }
   mirrors.clear();
+  std::cout << (started - began) / 1000 << ' ';
+  if (count > 1) return void(std::cout << "0\n");
 
   const std::int64_t asked = now_ns();
   std::vector<std::string> listed;
   for (tidecast::Listing page;;) {
-    page = client.list(prefix_of(0), page.cursor);
+    page = client.list(asked_for(0), page.cursor);
     check(page || page.refusal == tidecast::Refusal::stale, "a listing failed");
     for (const auto& key : page.values) listed.emplace_back(*key);
     if (page && page.cursor == 0) break;
   }
-  std::cout << (started - began) / 1000 << ' ' << (now_ns() - asked) / 1000 << '\n';
+  std::cout << (now_ns() - asked) / 1000 << '\n';
   std::ranges::sort(listed);
   check(listed.size() == kPositions, "a listing is wrong");
   for (std::size_t at = 0; at < kPositions; ++at) check(listed[at] == key_of(at), "a listing is wrong");
@@ -132,19 +145,19 @@ void start(std::size_t count, const Arguments& servers) {
 // Reads of `width` keys each, `batch` at a time. Returns how many were served in a second. The template lets
 // it time releases whose mirrors have no batches.
 template <class Mirror>
-std::int64_t read_for_a_second(Mirror& mirror, const std::vector<std::array<char, 15>>& keys,
-                               std::size_t width, std::size_t batch) {
+std::int64_t read_for_a_second(Mirror& mirror, std::size_t count, std::size_t width, std::size_t batch) {
   std::minstd_rand random(std::random_device{}());
   std::vector<std::size_t> firsts(batch);
   std::vector<tidecast::Range> ranges(batch * width);
   std::vector<tidecast::Query> queries(batch);
+  std::vector<std::string> keys(ranges.size(), key_of(0));
   std::int64_t served = 0;
   std::uint64_t newest = 0;
   for (const std::int64_t end = now_ns() + 1s / 1ns; served % 64 != 0 || now_ns() < end;) {
     for (std::size_t at = 0; at < batch; ++at) {
-      firsts[at] = random() % (keys.size() / width) * width;
+      firsts[at] = random() % (count / width) * width;
       for (std::size_t key = 0; key < width; ++key)
-        ranges[at * width + key] = {{keys[firsts[at] + key].data(), keys.front().size()}};
+        ranges[at * width + key] = {spell(firsts[at] + key, keys[at * width + key])};
       queries[at] = {std::span(ranges).subspan(at * width, width)};
     }
     tidecast::Reading lone;
@@ -173,11 +186,9 @@ std::int64_t read_for_a_second(Mirror& mirror, const std::vector<std::array<char
 void read(std::size_t count, const Arguments& servers) {
   tidecast::Mirror mirror =
       tidecast::Client({.servers = servers, .timeout = 5min}).mirror({.staleness = 20s});
-  std::vector<std::array<char, 15>> keys(count);
-  for (std::size_t at = 0; at < count; ++at) key_of(at).copy(keys[at].data(), keys[at].size());
   for (const auto& [threads, width, batch] : {std::array{1, 1, 1}, {4, 1, 1}, {4, 2, 1}, {4, 1, 64}})
     std::cout << in_threads(threads, [&](std::size_t) {
-      return read_for_a_second(mirror, keys, width, batch);
+      return read_for_a_second(mirror, count, width, batch);
     }) << ' ';
 }
 
@@ -189,6 +200,6 @@ int main(int count, char** words) {
   const Arguments servers(words + (verb == "write" ? 4 : 3), words + count);
   if (verb == "write") write(number, std::stod(words[3]), servers);
   if (verb == "load") load(number, servers);
-  if (verb == "start") start(number, servers);
+  if (verb.ends_with("covered")) start(number, verb == "covered", servers);
   if (verb == "read") read(number, servers);
 }

@@ -1,7 +1,7 @@
 // The calls on feeds and mirrors. They only translate.
 #include <variant>
 
-#include "translation.hpp"
+#include "batches.hpp"
 
 using namespace tidecast;
 using namespace translation;
@@ -216,6 +216,20 @@ const tidecast_reading* tidecast_mirror_read_records(tidecast_mirror* mirror, co
   return or_null([&] {
     return given(mirror).results.mine().keep(
         given(mirror).source.read_records_after(from_c(after), texts_of(keys, count)));
+  });
+}
+
+int64_t tidecast_mirror_read_batch(tidecast_mirror* mirror, const tidecast_query* queries, size_t count,
+                                   tidecast_answer* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    return read_batch(given(mirror).source, given(mirror).results.mine(), given(queries, count), to, room);
+  });
+}
+
+int64_t tidecast_mirror_read_fields_batch(tidecast_mirror* mirror, const tidecast_field_query* queries,
+                                          size_t count, tidecast_answer* to, size_t room) {
+  return or_else<int64_t>(-1, [&] {
+    return read_batch(given(mirror).source, given(mirror).results.mine(), given(queries, count), to, room);
   });
 }
 

@@ -95,7 +95,7 @@ class Mirror : public ReadForms<Mirror> {
   using ReadForms::read_ranges_after;
   using ReadForms::read_records_after;
 
-  // As a Reader's. Each reading has its own number or refusal, and all of them share one wait.
+  // As a Client's, with the same limit. Each reading has its own number or refusal, and all share one wait.
   [[nodiscard]] std::span<const Reading> read_batch(std::span<const Query> queries);
   [[nodiscard]] std::span<const FieldReading> read_fields_batch(std::span<const FieldQuery> queries);
 

@@ -363,6 +363,10 @@ const tidecast_reading* tidecast_mirror_read_fields(tidecast_mirror* mirror, con
                                                     const tidecast_field* fields, size_t count);
 const tidecast_reading* tidecast_mirror_read_records(tidecast_mirror* mirror, const tidecast_number* after,
                                                      const tidecast_bytes* keys, size_t count);
+int64_t tidecast_mirror_read_batch(tidecast_mirror* mirror, const tidecast_query* queries, size_t count,
+                                   tidecast_answer* to, size_t room);
+int64_t tidecast_mirror_read_fields_batch(tidecast_mirror* mirror, const tidecast_field_query* queries,
+                                          size_t count, tidecast_answer* to, size_t room);
 const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
                                              const tidecast_cursor* cursor);
 int tidecast_mirror_save(tidecast_mirror* mirror);

@@ -1,4 +1,4 @@
-"""Batches of reads in every language: remote, local, and local with a fall-back.
+"""Batches of reads in every language: remote, local, local with a fall-back, and from a mirror.
 
 Each language has a program, `batches MODE TABLE SERVERS FALLBACK_MS`, that answers lines. A line has a
 kind of call, and then a key, a number and its book for each query. "fields" and "lone" read the fields a and
@@ -79,7 +79,7 @@ def test_each_query_has_its_own_answer(lab, writer, gateways):
     foreign = SequenceNumber.parse(f"{at.book ^ 1:016x}:{at}")
     queries = [("k:é", at), "k:none", "plain", "other", ("k:1", foreign), "k:" + "x" * 1023,
                ("k:1", at + 99), "k:2"]
-    everyone = gateways("remote") | gateways("local") | gateways("fallback", 300)
+    everyone = gateways("remote") | gateways("local") | gateways("fallback", 300) | gateways("mirror", 300)
     for name, call in everyone.items():
         for kind, wanted in (("fields", ["7 -7", "None None", "no_layout", "no_field"]),
                              ("ranges", ["open", "None", "None", "None"])):

@@ -16,7 +16,7 @@ class CellStack {
   std::byte* top() const { return chunks_.back().memory.data() + chunks_.back().used - cell_bytes_; }
 
   std::byte* push() {
-    if (chunks_.empty() || chunks_.back().used == chunks_.back().memory.size())
+    if (chunks_.empty() || chunks_.back().used + cell_bytes_ > chunks_.back().memory.size())
       chunks_.push_back({spare_.data() ? std::move(spare_) : map_chunk()});
     chunks_.back().used += cell_bytes_;
     ++cells_;
@@ -35,6 +35,8 @@ class CellStack {
  private:
   // Chunks grow with the stack, since a process may have only so many mappings.
   static constexpr std::size_t kLeastChunkBytes = 64 * 1024, kCellsPerNewCell = 64;
+  // They spare a read a walk of the page tables, and from here on they waste an eighth at most.
+  static constexpr std::size_t kLeastBytesForHugePages = 16 * kHugePageBytes;
 
   struct Chunk {
     Mapping memory;
@@ -42,8 +44,12 @@ class CellStack {
   };
 
   Mapping map_chunk() const {
-    const std::size_t cells = 1 + std::max(kLeastChunkBytes / cell_bytes_, cells_ / kCellsPerNewCell);
-    return {cells * cell_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS};
+    std::size_t bytes = cell_bytes_ + std::max(kLeastChunkBytes, cells_ / kCellsPerNewCell * cell_bytes_);
+    const bool is_huge = cells_ * cell_bytes_ >= kLeastBytesForHugePages;
+    if (is_huge) bytes = (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+    Mapping chunk(bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+    if (is_huge) ::madvise(chunk.data(), bytes, MADV_HUGEPAGE);
+    return chunk;
   }
 
   std::size_t cell_bytes_;

@@ -2,6 +2,7 @@
 #include "client/change_names.hpp"
 #include "client/mirror_keeper.hpp"
 #include "client/per_thread.hpp"
+#include "tidecast/client.hpp"
 
 namespace tidecast {
 namespace {
@@ -101,6 +102,7 @@ Reading Mirror::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
 std::span<const Reading> Mirror::read_batch(std::span<const Query> queries) {
   SharedMirror& shared = *state_->shared;
   shared.owner.claim();
+  check_batch_size(queries.size());
   const std::span<const Reading> readings = shared.copy.read(state_->callers.mine().values, queries);
   for (const Reading& reading : readings) shared.show(reading);
   return readings;

@@ -167,6 +167,13 @@ std::optional<Reading> MirrorCopy::copy(MirrorResults& results, const Query& que
   bool lacks_any = false;
   for (const auto& [key, offset, size] : query.ranges) {
     const std::uint64_t hash = values_->hash(key);
+    // So that the value's lines are fetched together with the first, which has its size.
+    if (const ValueMap::Entry* const entry = values_->glimpse(hash)) {
+      const std::size_t likely = std::min({results.last_size(), std::size_t{size}, kMostPrefetchedBytes});
+      prefetch_lines(reinterpret_cast<const char*>(entry + 1) + key.size() +
+                         std::min<std::size_t>(offset, kMaxValueBytes),
+                     likely);
+    }
     const Value value = values_->glimpse(hash, key, number);
     results.add(value ? value->substr(std::min<std::size_t>(offset, value->size()), size) : value);
     if (!gate_.holds(hash, number)) return std::nullopt;

@@ -48,6 +48,7 @@ void start_at(MirrorCopy& copy, std::uint64_t number) {
 }
 
 TEST(MirrorCopy, EachReadingIsTheStateAtItsNumberWhileWritesAndSnapshotsGoOn) {
+  constexpr std::uint64_t kLeast = table::kThreadSanitizer ? 10'000 : 100'000;
   MirrorCopy copy({.staleness = 1h});
   start_at(copy, 0);
   std::atomic<std::uint64_t> latest = 0, served = 0, wrong = 0;
@@ -78,8 +79,8 @@ TEST(MirrorCopy, EachReadingIsTheStateAtItsNumberWhileWritesAndSnapshotsGoOn) {
   };
   {
     const std::jthread first(read, 1), second(read, 2);
-    for (std::uint64_t write = 1, turns = 0; write < 100'000 || served < 100'000; latest = write++) {
-      if (++turns % 20'000 == 0) start_at(copy, (write -= 1000) - 1);  // As after a power cut.
+    for (std::uint64_t write = 1, turns = 0; write < kLeast || served < kLeast; latest = write++) {
+      if (++turns % (kLeast / 5) == 0) start_at(copy, (write -= 1000) - 1);  // As after a power cut.
       MirrorCopy::Edit edit(copy);
       edit.begin_write();
       apply_write(write, [&](const Change& each) { edit.apply(copy.values().hash(each.key), each); });

@@ -27,7 +27,10 @@ class MirrorResults {
     if (shared) copy_racing(*shared, bytes_.data() + size_);
     sizes_.push_back(shared ? size : kMissing);
     size_ += size;
+    if (size > kCacheLine) last_size_ = size;
   }
+  // Of the last value that was longer than a line, as a guess at the next.
+  std::size_t last_size() const { return last_size_; }
   // Drops the values that were added since the last reading.
   void try_again() {
     sizes_.resize(first_value_);
@@ -70,7 +73,7 @@ class MirrorResults {
   }
 
   std::vector<char> bytes_;  // Only `size_` of them are in use.
-  std::size_t size_ = 0;
+  std::size_t size_ = 0, last_size_ = 0;
   std::vector<std::size_t> sizes_;                         // The size of each value.
   std::vector<std::pair<Reading, std::size_t>> readings_;  // Each with its number of values.
   std::size_t first_value_ = 0, first_byte_ = 0;           // Of the reading that is being made.

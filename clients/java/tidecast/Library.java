@@ -93,6 +93,8 @@ final class Library {
   static native long tidecast_mirror_read(long mirror, long after, long ranges, long count);
   static native long tidecast_mirror_read_fields(long mirror, long after, long fields, long count);
   static native long tidecast_mirror_read_records(long mirror, long after, long keys, long count);
+  static native long tidecast_mirror_read_batch(long mirror, long queries, long count, long to, long room);
+  static native long tidecast_mirror_read_fields_batch(long mirror, long queries, long count, long to, long room);
   static native long tidecast_mirror_list(long mirror, byte[] prefix, long size, long[] cursor);
   static native int tidecast_mirror_save(long mirror);
   static native long tidecast_mirror_trouble(long mirror);

@@ -68,6 +68,13 @@ public final class Mirror extends Source {
   }
 
   @Override
+  long readBatch(boolean hasFields, long queries, int count, long to, int room) {
+    return hasFields
+        ? Library.tidecast_mirror_read_fields_batch(address(), queries, count, to, room)
+        : Library.tidecast_mirror_read_batch(address(), queries, count, to, room);
+  }
+
+  @Override
   long readFields(long after, long fields, int count) {
     return Library.tidecast_mirror_read_fields(address(), after, fields, count);
   }

@@ -5,20 +5,11 @@ import java.util.List;
 
 /** A Reader or a Client. Both read a node's table, so unlike a Mirror they can also find that node's groups. */
 public abstract class NodeSource extends Source {
-  private final Batch.Call batchCall = this::readBatch;
-
   NodeSource(long result) {
     super(result);
   }
 
   abstract long find(long after, byte[] pattern, long parts, int count, byte[] from, boolean withRecords);
-
-  abstract long readBatch(boolean hasFields, long queries, int count, long to, int room);
-
-  /** Makes all its reads with one call, and gives it their answers. */
-  public synchronized void readBatch(Batch batch) {
-    batch.read(structs, batchCall);
-  }
 
   /** The first page of the keys that match a node's pattern, such as "pos:?:*", with these in place of each ?. */
   public GroupPage find(String pattern, String... parts) {

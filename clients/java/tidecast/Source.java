@@ -6,6 +6,7 @@ import java.util.Arrays;
 /** The reads that a Reader, a Client and a Mirror have in common. */
 public abstract class Source extends Handle {
   final Structs structs = new Structs();
+  private final Batch.Call batchCall = this::readBatch;
   private Room room = Room.none();
 
   Source(long result) {
@@ -19,6 +20,13 @@ public abstract class Source extends Handle {
   abstract long readRecords(long after, long keys, int count);
 
   abstract long list(byte[] prefix, int size, long[] cursor);
+
+  abstract long readBatch(boolean hasFields, long queries, int count, long to, int room);
+
+  /** Makes all its reads with one call, and gives it their answers. */
+  public synchronized void readBatch(Batch batch) {
+    batch.read(structs, batchCall);
+  }
 
   public Reading read(String... keys) {
     return readAfter(0, Arrays.stream(keys).map(Range::whole).toArray(Range[]::new));

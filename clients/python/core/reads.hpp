@@ -24,11 +24,11 @@ class Reads {
         .template def<&Reads::read_ranges>("read_ranges(ranges, after)")
         .template def<&Reads::read_fields>("read_fields(fields, after)")
         .template def<&Reads::read_records>("read_records(keys, after)")
+        .template def<&Reads::read_batch>("read_batch(queries, after)")
+        .template def<&Reads::read_fields_batch>("read_fields_batch(queries, after)")
         .template def<&Reads::list>("list(prefix, place, seal)");
     if constexpr (!std::is_same_v<Source, Mirror>) {
-      defined.template def<&Reads::read_batch>("read_batch(queries, after)")
-          .template def<&Reads::read_fields_batch>("read_fields_batch(queries, after)")
-          .template def<&Reads::find>("find(pattern, parts, cursor, after)")
+      defined.template def<&Reads::find>("find(pattern, parts, cursor, after)")
           .template def<&Reads::find_records>("find_records(pattern, parts, cursor, after)");
     }
     return defined;

@@ -49,6 +49,19 @@ class Source:
         """The same for all the fields of these keys."""
         return self._native.read_records(keys, after)
 
+    def read_batch(self, queries: Iterable[Iterable[tuple[Data, int, int] | Data]],
+                   after: int | Iterable[int] = 0) -> list[Reading | Refusal]:
+        """Makes up to 16,384 reads at once. Each query lists keys or ranges, and gets its own result.
+
+        `after` is one number for all of them, or has one for each.
+        """
+        return self._native.read_batch(queries, after)
+
+    def read_fields_batch(self, queries: Iterable[Iterable[tuple[Data, str] | Data]],
+                          after: int | Iterable[int] = 0) -> list[FieldReading | Refusal]:
+        """The same for queries that list fields, as read_fields() takes them."""
+        return self._native.read_fields_batch(queries, after)
+
     def keys(self, prefix: Data = b"") -> Iterator[bytes]:
         """Yields the keys that start with `prefix`, in no order, and once each. Raises Refused.
 
@@ -66,19 +79,6 @@ class NodeSource(Source):
     """It reads a node's table, so unlike a Mirror it can also find that node's groups."""
 
     _native: _core.NodeSource
-
-    def read_batch(self, queries: Iterable[Iterable[tuple[Data, int, int] | Data]],
-                   after: int | Iterable[int] = 0) -> list[Reading | Refusal]:
-        """Makes up to 16,384 reads at once. Each query lists keys or ranges, and gets its own result.
-
-        `after` is one number for all of them, or has one for each.
-        """
-        return self._native.read_batch(queries, after)
-
-    def read_fields_batch(self, queries: Iterable[Iterable[tuple[Data, str] | Data]],
-                          after: int | Iterable[int] = 0) -> list[FieldReading | Refusal]:
-        """The same for queries that list fields, as read_fields() takes them."""
-        return self._native.read_fields_batch(queries, after)
 
     def find(self, pattern: Data, *parts: Data, cursor: Data = b"", after: int = 0) -> GroupPage:
         """The keys that match a node's pattern, such as "pos:?:*", with `parts` in place of each ?.

@@ -131,7 +131,7 @@ void Passes::run(Line& line, bool scans_table, const std::stop_token& stop) {
 
 void Passes::make_pass(Line& line, const Requests& requests, const std::stop_token& stop) try {
   std::vector<std::string> prefixes;
-  PrefixTree<std::vector<Request*>> takers;
+  PrefixMap<std::vector<Request*>> takers;
   for (const auto& request : requests) {
     std::ranges::copy(request->excerpt.prefixes(), std::back_inserter(prefixes));
     for (const std::string_view prefix : request->excerpt.watched()) takers[prefix].push_back(request.get());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/prefix_tree.hpp"
+#include "base/prefix_map.hpp"
 #include "groups/finder.hpp"
 #include "snapshot/scanner.hpp"
 
@@ -29,7 +29,7 @@ class Picker {
   const table::Table& table_;
   const table::View view_;
   groups::Finder finder_;
-  PrefixTree<bool> wanted_;
+  PrefixMap<bool> wanted_;
   bool uses_groups_ = true;
   std::vector<groups::Search> searches_;  // That are left.
 };

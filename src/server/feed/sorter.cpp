@@ -1,5 +1,8 @@
 #include "feed/sorter.hpp"
 
+#include <ranges>
+
+#include "base/prefetch.hpp"
 #include "feed/packer.hpp"
 #include "writes/change_decoder.hpp"
 
@@ -9,7 +12,7 @@ namespace {
 // About 100 µs of work, for which other clients wait.
 constexpr std::size_t kTurnBytes = 128 * 1024;
 constexpr int kOffsetBits = 24;
-constexpr std::size_t kHitsAhead = 8;  // For prefetching.
+constexpr std::size_t kHitsAhead = 8, kBytesAhead = 1024;  // For prefetching.
 
 // Its key and bytes follow.
 struct [[gnu::packed]] Kept {
@@ -135,6 +138,7 @@ std::uint64_t Sorter::keep(std::int64_t unix_us, const writes::Change& change) {
   segment.memory += bytes;
   memory_ += bytes;
   has_grown_ = true;
+  prefetch_lines<Intent::write>(to + kBytesAhead, 1);
   return address;
 }
 
@@ -164,23 +168,29 @@ Tail::Reach Sorter::take(Subscription& subscription, Place& place, Output& outpu
 // Merges the topics' hits. A change that is under several of the prefixes has one address in all of them.
 void Sorter::give(const Subscription& subscription, Place& place, Output& output) const {
   using Hits = std::ranges::subrange<std::deque<Hit>::const_iterator>;
+  const auto change_at = [&](std::uint64_t address) {
+    return segments_[(address >> kOffsetBits) - first_segment_].changes.bytes().subspan(address %
+                                                                                        (1 << kOffsetBits));
+  };
   std::array<Hits, Filter::kMostWatched> room;
   auto last = room.begin();
   for (const Topic* topic : subscription.topics_) {
     const std::deque<Hit>& hits = topic->hits;
     if (hits.empty() || hits.back().write <= place.after) continue;
-    *last++ = {std::ranges::upper_bound(hits, place.after, {}, &Hit::write), hits.end()};
+    // Most consumers are near the end, whose hits are still in the cache.
+    std::ptrdiff_t back = kHitsAhead;
+    while (back < std::ssize(hits) && hits.end()[-back].write > place.after) back *= 4;
+    const auto from = hits.end() - std::min(back, std::ssize(hits));
+    *last = {std::ranges::upper_bound(from, hits.end(), place.after, {}, &Hit::write), hits.end()};
+    for (const Hit& hit : *last++ | std::views::take(kHitsAhead))
+      prefetch_lines(change_at(hit.address).data(), kCacheLine);
   }
-  const auto change_at = [&](std::uint64_t address) {
-    return segments_[(address >> kOffsetBits) - first_segment_].changes.bytes().subspan(address %
-                                                                                        (1 << kOffsetBits));
-  };
   Packer packer(output);
   for (std::optional<std::uint64_t> given; last != room.begin();) {
     Hits& hits = *std::ranges::min_element(room.begin(), last, {},
                                            [](const Hits& each) { return each.front().address; });
     const Hit hit = hits.front();
-    if (hits.size() > kHitsAhead) __builtin_prefetch(change_at(hits[kHitsAhead].address).data());
+    if (hits.size() > kHitsAhead) prefetch_lines(change_at(hits[kHitsAhead].address).data(), kCacheLine);
     if (hits.advance(1).empty()) hits = *--last;
     if (std::exchange(given, hit.address) == hit.address) continue;
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/prefix_tree.hpp"
+#include "base/prefix_map.hpp"
 #include "feed/tail.hpp"
 
 namespace tidecast::feed {
@@ -95,7 +95,7 @@ class Sorter {
   const Source& source_;
   const Tail& tail_;
   const Limits limits_;
-  PrefixTree<Topic> topics_;
+  PrefixMap<Topic> topics_;
   std::size_t topic_count_ = 0;
   std::optional<Spot> end_;  // While it runs.
   std::deque<Segment> segments_;

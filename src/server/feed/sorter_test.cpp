@@ -21,12 +21,12 @@ std::string draw_text(Random& random, std::size_t least, std::size_t most) {
   return text;
 }
 
-TEST(PrefixTree, FindsWhatASearchOfAllPrefixesFinds) {
+TEST(PrefixMap, FindsWhatASearchOfAllPrefixesFinds) {
   Random random(1);
-  PrefixTree<std::string> tree;
+  PrefixMap<std::string> tree;
   std::set<std::string> all;
   for (int step = 0; step < 30'000; ++step) {
-    // Some nodes get a child for nearly every byte.
+    // So that it grows.
     const std::string start = random.chance(0.1) ? std::string(1, static_cast<char>(random.next())) : "";
     const std::string prefix = start + draw_text(random, 0, start.empty() ? 4 : 0),
                       key = start + draw_text(random, 0, 6);

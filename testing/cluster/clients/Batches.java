@@ -9,10 +9,11 @@ import tidecast.Batch;
 import tidecast.Client;
 import tidecast.Field;
 import tidecast.FieldValue;
-import tidecast.NodeSource;
+import tidecast.Mirror;
 import tidecast.Reader;
 import tidecast.Reading;
 import tidecast.SequenceNumber;
+import tidecast.Source;
 
 /** For test_batches.py, which says what it does. */
 public final class Batches {
@@ -27,8 +28,10 @@ public final class Batches {
     Client.Options options =
         new Client.Options(List.of(arguments[2].split(",")), null, null, null, null, null, Duration.ofSeconds(1))
             .withFallbackTimeout(Duration.ofMillis(Long.parseLong(arguments[3]))).withMaxAge(maxAge);
-    try (NodeSource source = switch (arguments[0]) {
+    try (Source source = switch (arguments[0]) {
       case "remote" -> new Client(options);
+      case "mirror" -> new Client(options).mirror(
+          new Mirror.Options(List.of()).withStaleness(Duration.ofMillis(Long.parseLong(arguments[3]))));
       case "local" -> new Reader(Path.of(arguments[1]));
       default -> new Reader(Path.of(arguments[1]), options);
     }) {
@@ -40,7 +43,7 @@ public final class Batches {
     }
   }
 
-  private static String answer(NodeSource source, String[] words) {
+  private static String answer(Source source, String[] words) {
     if (words[0].equals("lone")) {
       Reading got = source.readFieldsAfter(after(words, 1), new Field(words[1], "a"), new Field(words[1], "b"));
       return !got.isServed() ? got.reason() + ";"
@@ -78,7 +81,7 @@ public final class Batches {
   }
 
   /** The bytes that this thread allocates for each call. */
-  private static long garbage(NodeSource source, String key) {
+  private static long garbage(Source source, String key) {
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     byte[] tag = new byte[4];
     long before = threads.getCurrentThreadAllocatedBytes();

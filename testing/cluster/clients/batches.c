@@ -12,6 +12,7 @@ static tidecast_field_query named[kMost];
 static tidecast_query queries[kMost];
 static tidecast_client* client;
 static tidecast_reader* reader;
+static tidecast_mirror* mirror;
 static int shows_ages;
 
 static void show(const tidecast_answer* answer) {
@@ -28,8 +29,9 @@ static void show(const tidecast_answer* answer) {
 }
 
 static void read_alone(void) {
-  const tidecast_reading* got = reader ? tidecast_reader_read_fields(reader, &named->after, fields[0], 2)
-                                       : tidecast_client_read_fields(client, &named->after, fields[0], 2);
+  const tidecast_reading* got = mirror   ? tidecast_mirror_read_fields(mirror, &named->after, fields[0], 2)
+                                : reader ? tidecast_reader_read_fields(reader, &named->after, fields[0], 2)
+                                         : tidecast_client_read_fields(client, &named->after, fields[0], 2);
   const int is_served = got->refusal == TIDECAST_SERVED;
   show(&(tidecast_answer){got->refusal, got->sequence, got->age_us, got->reason.data,
                           is_served ? got->records->fields : NULL, 2 * is_served});
@@ -37,10 +39,12 @@ static void read_alone(void) {
 
 static int64_t read_all(const char* kind, size_t count, tidecast_answer* to, size_t room) {
   if (strcmp(kind, "ranges") == 0)
-    return reader ? tidecast_reader_read_batch(reader, queries, count, to, room)
-                  : tidecast_client_read_batch(client, queries, count, to, room);
-  return reader ? tidecast_reader_read_fields_batch(reader, named, count, to, room)
-                : tidecast_client_read_fields_batch(client, named, count, to, room);
+    return mirror   ? tidecast_mirror_read_batch(mirror, queries, count, to, room)
+           : reader ? tidecast_reader_read_batch(reader, queries, count, to, room)
+                    : tidecast_client_read_batch(client, queries, count, to, room);
+  return mirror   ? tidecast_mirror_read_fields_batch(mirror, named, count, to, room)
+         : reader ? tidecast_reader_read_fields_batch(reader, named, count, to, room)
+                  : tidecast_client_read_fields_batch(client, named, count, to, room);
 }
 
 int main(int argc, char** argv) {
@@ -52,6 +56,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "local") == 0) reader = tidecast_reader_open(argv[2]);
   if (reader) tidecast_reader_set_max_age(reader, options.max_age_us);
   if (strcmp(argv[1], "fallback") == 0) reader = tidecast_reader_open_with(argv[2], &options);
+  const tidecast_feed_options bound = {sizeof bound, .staleness_ms = options.fallback_timeout_ms};
+  if (strcmp(argv[1], "mirror") == 0) mirror = tidecast_client_mirror(tidecast_client_open(&options), &bound);
   char* line = NULL;
   for (size_t size = 0; getline(&line, &size, stdin) > 0; printf("\n"), fflush(stdout)) {
     const char* kind = strtok(line, " \n");

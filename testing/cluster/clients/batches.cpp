@@ -63,6 +63,7 @@ int main(int argc, char** argv) {
   std::istringstream list(argv[3]);
   for (std::string server; std::getline(list, server, ',');) options.servers.push_back(server);
   if (mode == "remote") serve(Client(options));
+  if (mode == "mirror") serve(Client(options).mirror({.staleness = options.fallback_timeout}));
   if (mode == "local") {
     Reader reader = Reader::open(argv[2]);
     reader.set_max_age(options.max_age);

@@ -6,6 +6,7 @@ from tidecast import Client, Reader, Refused, SequenceNumber
 MODE, TABLE, SERVERS, TIMEOUT = sys.argv[1], sys.argv[2], sys.argv[3].split(","), int(sys.argv[4]) / 1000
 MAX_AGE = int(sys.argv[5]) / 1e6 if sys.argv[5:] else None
 SOURCE = (Client(SERVERS, read_timeout=1, max_age=MAX_AGE) if MODE == "remote" else
+          Client(SERVERS).mirror((), staleness=TIMEOUT) if MODE == "mirror" else
           Reader(TABLE, servers=None if MODE == "local" else SERVERS, fallback_timeout=TIMEOUT,
                  max_age=MAX_AGE))
 
