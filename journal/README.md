@@ -132,6 +132,9 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 |---|---|
 | [change-feed.md](change-feed.md) | How does any node give many consumers the acknowledged writes, at no cost to writers? |
 | [mirrors.md](mirrors.md) | How do four languages get whole values, a bounded mirror and a wait, from one copy of the logic? |
+| [sorting-changes.md](sorting-changes.md) | How do a thousand consumers of separate prefixes keep up with one node? |
+| [mirror-readers.md](mirror-readers.md) | How do threads read a changing mirror without a lock? |
+| [shared-exports.md](shared-exports.md) | How do many mirrors of a few keys start without copying the table? |
 | [groups.md](groups.md) | How does a node return all of an account's positions at one number, and never lack one? |
 | [groups-arrears.md](groups-arrears.md) | How can one write change thousands of groups, and hold up no turn of its node? |
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
