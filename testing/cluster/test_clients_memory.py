@@ -19,8 +19,8 @@ def serve(count):
         thread.join()
 serve(1000)
 before = resident()
-serve(5000)
-print((resident() - before) // 5000)
+serve(20_000)  # So many that one more stack and arena, for a thread that was slow to end, add little to each.
+print((resident() - before) // 20_000)
 """
 MIRROR = START + """
 before = resident()
