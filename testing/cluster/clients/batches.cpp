@@ -49,7 +49,7 @@ void answer(auto& source, const std::string& line) try {
 }
 
 void serve(auto source) {
-  for (std::string line; std::getline(std::cin, line); std::cout << std::endl) answer(source, line);
+  for (std::string line; std::getline(std::cin, line); std::cout << '\n' << std::flush) answer(source, line);
 }
 
 }  // namespace
