@@ -59,7 +59,7 @@ and reuses the last sequence number's object. A reading's age is an attribute, s
 A check reads two fields of one account by name, and the time includes building and judging it. Keys follow Zipf's law, beside 50,000 writes a second.
 Cells are ns a check, as the median of three runs, with 30,000 / 300,000 keys. Old and new took turns.
 
-| | Before, alone | Alone | In a batch | The batch's worst run | Its best, with no writes |
+| | Before, alone | Alone | In a batch | The batch's worst run | The batch in one calmer run, with no writes |
 |---|---|---|---|---|---|
 | Local, C++ (64) | 819 / 639 | 599 / 744 | 166 / 203 | 211 | 204 |
 | Local, Java (64) | 5,555 / 4,443 | 7,350 / 10,305 | 926 / 514, no garbage | 1,504 | 346 |
