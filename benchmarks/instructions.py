@@ -22,11 +22,11 @@ ALLOWANCE = 1.05
 STAGE_CALL = re.compile(r"^cfn=[^<\n]*Path::stage_(\w+)\([^{\n]*\ncalls=.*\n\S+ (\d+)", re.MULTILINE)
 
 
-def count(build: Path, batch: int) -> dict[str, int]:
-    profile = build / f"instructions-{batch}.out"
+def count(build: Path, batch: int, *kind: str) -> dict[str, int]:
+    profile = build / "-".join(["instructions", *kind, f"{batch}.out"])
     run = subprocess.run(["valgrind", "--quiet", "--tool=callgrind", f"--callgrind-out-file={profile}",
                           "--compress-strings=no", build / "path_benchmark",
-                          "trading", str(batch), str(KEYS), str(WRITES)],
+                          "trading", str(batch), str(KEYS), str(WRITES), *kind],
                          stdout=subprocess.PIPE, text=True, check=True)
     assert f" {WRITES} writes" in run.stdout, run.stdout
     totals: Counter[str] = Counter()
@@ -41,7 +41,10 @@ def main() -> None:
     parser.add_argument("--update", action="store_true", help="set the budgets 5%% above the present counts")
     options = parser.parse_args()
     with ThreadPoolExecutor() as pool:
-        counts = list(pool.map(lambda batch: count(options.build.resolve(), batch), BATCHES))
+        binary = pool.map(lambda batch: count(options.build.resolve(), batch), BATCHES)
+        plain = pool.map(lambda batch: count(options.build.resolve(), batch, "resp"), BATCHES)
+        counts = [each | {"parse_resp_and_draft": other["parse_and_draft"]}
+                  for each, other in zip(binary, plain, strict=True)]
 
     text = BUDGETS.read_text()
     if any(each.keys() != tomllib.loads(text).keys() for each in counts):

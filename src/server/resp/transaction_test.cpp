@@ -29,5 +29,22 @@ TEST(Transaction, SoIsARead) {
   EXPECT_THROW(transaction.list_ranges(ranges), Error);
 }
 
+TEST(Transaction, KnowsItsClientWhateverItsBuilderHasDoneSince) {
+  using List = std::vector<std::string_view>;
+  for (const List& first :
+       {List{"ONCE", "me", "1", "CLAIM", "1"}, List{"ONCE", "me", "1", "CLAIM", "1", "PUT"}}) {
+    Memory memory(1 << 20);
+    WriteBuilder builder;
+    Transaction transaction(memory);
+    try {
+      transaction.queue_write(first, builder, {}, {});
+    } catch (const Error&) {
+      EXPECT_EQ(first.back(), "PUT");
+    }
+    EXPECT_NO_THROW(transaction.queue_write(List{"FORGET", "us"}, builder, {}, {}));
+    EXPECT_THROW(transaction.queue_write(List{"ABSENT", "it", "FORGET", "me"}, builder, {}, {}), Error);
+  }
+}
+
 }  // namespace
 }  // namespace tidecast::resp

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "layouts/record.hpp"
+#include "layouts/test_layouts.hpp"
 
 namespace tidecast::layouts {
 namespace {
@@ -33,6 +34,18 @@ std::string record_of(const Layout& layout, std::string_view line) {
 }
 
 constexpr std::string_view kAccount = "account:? limit INT state TEXT 4 tag BYTES 2";
+
+TEST(Layouts, FindAKeysLayoutWhereverTheirPatternsDiffer) {
+  const Layouts all =
+      test::active({"risk:pos:? INT", "risk:limit:? INT", "risk:cash:? INT", "risk INT", "r:? INT"});
+  for (const Layout& layout : all.all()) {
+    std::string key = layout.pattern().text();
+    std::ranges::replace(key, '?', 'k');
+    EXPECT_EQ(all.of_key(key), &layout) << key;
+  }
+  for (const char* const key : {"", "r", "risk:", "risk:p", "disk:pos:k"})
+    EXPECT_FALSE(all.of_key(key)) << key;
+}
 
 TEST(Layout, PacksItsFieldsAndPrintsItsWords) {
   const Layout layout = declared("account:? limit int state Text 4 body BYTES");
