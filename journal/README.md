@@ -139,6 +139,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [groups-arrears.md](groups-arrears.md) | How can one write change thousands of groups, and hold up no turn of its node? |
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [sums-on-the-wire.md](sums-on-the-wire.md) | How does a library know that no bit flipped between it and its node? |
+| [binary-requests.md](binary-requests.md) | How do the libraries send a write, so that a node spends little on it? |
 | [client-threads.md](client-threads.md) | What does a write cost a client thread and each library, and what made it cheaper? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
 | [one-client-core.md](one-client-core.md) | How does Python bind the C++ client, and still lose no outcome to a signal? |

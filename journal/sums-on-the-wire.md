@@ -36,3 +36,7 @@ The node checks the words, and then encodes and sums its own form of the request
 If damage breaks a reply's framing, the call fails as it does for any reply that no node gives, and its writes stay pending. Other damage costs only a new connection.
 
 The benchmark's own connections send no sums, so its figures leave this cost out.
+
+## Since then
+
+The libraries' writes are now [binary](binary-requests.md), with a checksum that is also their receipt's hash. They are summed as they join the window, and the benchmark sends them too. Other commands are as above.

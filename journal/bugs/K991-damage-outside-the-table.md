@@ -24,7 +24,7 @@ A request is summed as it joins its batch, and checked once it is drafted. The s
 
 A `MULTI` is summed as it is gathered, and `EXEC` refuses one that has changed.
 
-The libraries' requests and replies [carry a checksum](../sums-on-the-wire.md), which covers the network and a connection's buffers.
+The libraries' requests and replies [carry a checksum](../sums-on-the-wire.md), which covers the network and a connection's buffers. A [write's](../binary-requests.md) also covers the library's window, and is compared only after the node has translated it.
 A record that changes after an applier has taken it is left to the state hash.
 
 ## Test
