@@ -49,4 +49,47 @@ These are instructions for a `trading` write in a batch of 24, from `benchmarks/
 
 The first translation was a wrong guess: the cheaper hash was expected to pay for the extra pass, and RESP got 8% slower.
 
-TIMES
+## Times
+
+These are three runs in turns on a 32-core EPYC, with a million keys, logs in memory and floods of 2 s among four stand-ins. The host disturbed the first run before the change, and the second of both. The new commit also has a new cipher and sequencer, so only the times of client threads are this change's.
+
+| ns a write | Before: RESP with no sums | Now: the same | Now: binary with sums |
+|---|---|---|---|
+| Receiving, parsing and drafting alone, in `path_benchmark` | 1,459, 1,409, 928 | 993, 1,487, 958 | 729, 1,092, 724 |
+| Four client threads of a flooded primary, with the kernel | 1,687, 1,716, 1,668 | 1,648, 1,669, 1,560 | **1,192, 1,205, 1,180** |
+| Million writes a second in that flood | 1.95, 1.64, 2.20 | 2.37, 1.89, 2.35 | 2.76, 1.86, 2.47 |
+
+**The goal of 700 ns is missed.** Four threads would now be full at about 3.4 million, and 4 million needs five or more. They were 56 to 82% busy, and another stage was the limit. Their batches were of about 55 writes, against 80 to 250, so a full thread should do a little better.
+RESP runs 4% fewer instructions than before, but alone it is no faster: 958 against 928 ns in the calm runs.
+
+The skeleton's 280 ns is the roofline. Of the 3,675 instructions, the draft takes about 1,100, the builder 1,450, the CRCs of request and draft 250, the hash 170, and the connection and batch 600. About 460 ns appear only in a real node, and were not profiled there. The kernel and lines that other cores hold are the likely causes.
+The next step is to draft straight from the binary words, and to make the sequencer's form only when it asks for it. That removes a copy and two CRCs.
+
+On a busy Xeon, the C++ library's thread took 906 ns for a `trading` write, against 1,625, in one run of each. Python pipelined 385,000 writes of two clauses a second there, and 336,000 records.
+
+## The first hop
+
+The goal for `send_to_serve` at 500,000 writes a second is 90 µs, and 200 at p99. [A trace](../experiments/first-hop-trace.patch) timed each write until its admission, with 8 replicas, four writers and eight connections. These are the medians of three runs, in µs.
+
+| Until the write is | As it was | Writers read the clock for each connection |
+|---|---|---|
+| Taken up by its writer, from its due time | 18, 18, 17 | 8, 8, 8 |
+| Encoded | 0.7 | 0.7 |
+| Seen by the client thread's `epoll`. The writer's `send` takes 8 to 9 of these. | 15, 15, 14 | 11, 13, 12 |
+| Received, built and drafted | 12, 11, 11 | 8, 9, 8 |
+| Admitted by the node thread | 7, 6, 6 | 8, 5, 6 |
+| All of that | 59, 56, 55 | 45, 44, 46 |
+| **Served, p50** | **152, 150, 154** | **152, 137, 137** |
+| Served, p99, which follows the host's stalls | 893, 1,049, 926 | 1,311, 451, 307 |
+
+**Binary requests gained nothing here:** with RESP, a write was served after 154, 154 and 152. At this rate a batch has two or three writes, and a client thread spends 7 µs on each write, nearly all of it for the batch and its system calls.
+
+| Try | p50 | Verdict |
+|---|---|---|
+| The benchmark's writer reads the clock for each connection | Above | Kept. **This mends the instrument, and is no gain of the product.** A write that fell due during another connection's `send` had waited a whole turn more. |
+| A client thread takes requests before answers | 199, 209, 152 | No gain |
+| It takes answers at most every 200 µs | 287, 369,099, 145 | The first two runs fell behind. It may gain a few µs, but delays every answer. |
+| It spins with no `sched_yield` | 1,196, 158, 614 | Worse. Another thread seems to need its core. |
+| One writer for all eight connections, with the old clock | 209, 219, 209 | In the one run that was traced, writes waited 111 µs for that writer, and took 23 from there. |
+
+So most of what had been called TCP's 45 µs was a sender's wait for its own system calls. With TCP, the first hop's floor is about 25 µs: 10 to cross, 10 to receive and draft, and 2 to 6 to hand over. About 92 µs lie after the admission, which is already over the goal. So that is missed, and no change to the first hop can meet it.
