@@ -390,7 +390,7 @@ def starts() -> None:
         settings = ['find.patterns=["pos:?:*"]', f"find.memory={2**20 + 20 * keys}"]
         places = [f"clients.cores={CORES[-12:-11]}", "clients.threads=1"]
         options = ["--replicas", 5, "--stand-ins", "1-4", "--memory", 2**25 + 520 * keys, "--memory-disks",
-                   "4GiB", "--set=storage.checkpoint_after=64GiB", *(f"--set=5:{each}" for each in places)]
+                   "6GiB", "--set=0:storage.checkpoint_after=64GiB", *(f"--set=5:{each}" for each in places)]
         with rig_with(12, *options, always=[f"--set=5:{each}" for each in settings]) as rig:
             primary, replica = rig.servers[0], rig.servers[5]
             numbers_from(rig.start(rig.aside[1:], PROGRAMS / "mirrors", "load", keys, primary))

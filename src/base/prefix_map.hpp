@@ -44,7 +44,7 @@ class PrefixMap {
     Hasher hasher(seed_, key);
     for (const Size& size : sizes_) {
       if (size.bytes > key.size()) return;
-      if (const Link& found = link_to(hasher.up_to(size.bytes), {key.data(), size.bytes}))
+      if (const Link& found = link_to(hasher.up_to(size.bytes), key.substr(0, size.bytes)))
         visit(found->value);
     }
   }

@@ -87,7 +87,7 @@ std::optional<Reading> MirrorCopy::judge(Instant began, SequenceNumber after) co
   const bool can_tell =
       is_of_book(after, sequence.book) || (after.book != 0 && (knows_discards() || !discards_.empty()));
   if (const auto refusal = table::refusal_of(to_bytes(discards_), after, sequence); can_tell && refusal)
-    return *refusal;
+    return refusal;
   if (can_tell && after <= std::min(sequence.value, sure_through_.value))
     return Reading{.sequence = sequence};
   if (Clock::now() - began >= staleness_) return Reading{.refusal = Refusal::behind, .reason = "behind"};

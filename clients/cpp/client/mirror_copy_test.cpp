@@ -91,6 +91,21 @@ TEST(MirrorCopy, EachReadingIsTheStateAtItsNumberWhileWritesAndSnapshotsGoOn) {
   EXPECT_EQ(wrong, 0);
 }
 
+// The test above would have to stop a reader within a few nanoseconds to see this.
+TEST(MirrorCopy, AKeyWhoseEntryMovesIsMarked) {
+  const auto gate = std::make_unique<ReadGate>();
+  ValueMap values;
+  values.share(*gate);
+  for (const char* key : {"a", "b"}) values.apply(values.hash(key), {put, 0, key, key});
+  gate->publish(1);
+  const std::string_view seen = values.glimpse(values.hash("b"), "b", 1).value();
+  EXPECT_TRUE(gate->holds(values.hash("b"), 1));
+  values.apply(values.hash("a"), {remove, 0, "a"});
+  values.apply(values.hash("c"), {put, 0, "c", "c"});
+  EXPECT_EQ(seen, "c");
+  EXPECT_FALSE(gate->holds(values.hash("b"), 1));
+}
+
 TEST(MirrorCopy, EachQueryOfABatchHasItsOwnRefusalAndNoneWaitsForTheWriter) {
   MirrorCopy copy({.prefixes = {"k"}, .staleness = 1h});
   MirrorCopy::Edit edit(copy);  // It holds the lock throughout.

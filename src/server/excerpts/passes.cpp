@@ -31,7 +31,8 @@ struct Passes::Request {
   bool add(const writes::Change& change, const Limits& limits) {
     excerpt.add(change);
     const std::size_t size = excerpt.steps().size(), more = size - std::exchange(charged, size);
-    if ((bytes_held += more) <= limits.bytes_in_all && size <= limits.bytes_each) return true;
+    const std::size_t in_all = bytes_held += more;
+    if (in_all <= limits.bytes_in_all && size <= limits.bytes_each) return true;
     Buffer().swap(excerpt.steps());
     bytes_held -= std::exchange(charged, 0);
     return false;

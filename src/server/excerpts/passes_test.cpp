@@ -159,6 +159,7 @@ TEST_F(Excerpts, EachIsTheStateAtItsNumberWhileWritesGoOn) {
     for (const Passes::Limits limits : {Passes::Limits{}, {20'000, 1 << 20}, {1 << 20, 50'000}}) {
       Passes passes = make_passes(limits);
       std::vector<std::future<Buffer>> answers;
+      answers.reserve(wanted.size());
       for (const Prefixes& prefixes : wanted) answers.push_back(ask(passes, prefixes));
       for (std::size_t at = 0; at < wanted.size(); ++at) excerpts.emplace_back(wanted[at], answers[at].get());
     }
