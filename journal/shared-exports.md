@@ -20,7 +20,19 @@ A local reader's `list` still scans, because it lies in the table's layer, benea
 
 ## Measurements
 
-On three busy cores of a Xeon, at 2.1 million keys and with no group, one mirror started in 175 and 177 ms, and 100 in 498, 503 and 553 ms. About 35 and 300 ms of those are the clients' own start, as a table of 3,000 keys showed.
+These are milliseconds on three busy cores of a Xeon, with no writes. About 35 ms for one mirror, and up to 300 for 100, are the clients' own start, as a table of 3,000 keys showed.
+
+| Keys | What starts | Before | No group | A group |
+|---|---|---|---|---|
+| 300,000 | One mirror | 86 | 58 | |
+| 300,000 | 100 mirrors | 4,512 and 4,420 | 229 and 181 | |
+| 2,100,000 | One mirror | 688 | 269 | |
+| 2,100,000 | 100 mirrors | | 721 | |
+| 7,000,000 | One mirror | | 780 | 40 |
+| 7,000,000 | 100 mirrors | | 2,178 and 2,109 | 179 and 198 |
+| 7,000,000 | A listing | | 3,674 | 1.2 |
+
+Before, four fifths of those 100 mirrors had spilled onto the voters. Now the replica gave them all. Among stand-ins, the old code's spilled mirrors came out empty and failed the check, so that cell has no figure.
 
 The first run of `benchmarks/feed.py starts` on 32 cores gave no figure. It restarted the replica to change its patterns, and was still waiting for that when its 190 s ended, with the old code too. Its standbys are stand-ins, which have no table to send, and we did not trace it further.
 It now asks one replica for the same keys by a prefix that its pattern covers, and by one that it does not.

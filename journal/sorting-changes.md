@@ -41,6 +41,13 @@ The search for a consumer's first change now also starts from the end of its lis
 
 No consumer got `GONE`. The code from before had not finished these six cases after 70 s, where the new code took 29.
 
+On three busy cores of a Xeon, at 150,000 writes a second for 2 s of which 1% were the consumers', the old code and the hash table ran once each:
+
+| Consumers | Before: p50 / p99, and the client thread's time | After |
+|---|---|---|
+| 100 | 4.7 / 34 ms, and 0.32 s | 2.0 / 28 ms, and 0.20 s |
+| 1,000 | 515 / 6,944 ms, and 4.5 s | 2.8 / 32 ms, and 0.71 s |
+
 If all 1,000 consumers have news all the time, 5 ms needs over 200,000 replies a second, each with a send and a receive. That is the floor which remains, and only more client threads lower it.
 
 ## What is left
