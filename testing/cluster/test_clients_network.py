@@ -235,7 +235,7 @@ def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, re
     assert client.next()
     assert client.read("k").values == [b"v"]
     relay.on_reply = lambda link, data: (
-        forged(b"*2\r\n:99\r\n$-1\r\n", data) if data.startswith(b"*3\r\n:") else data)
+        forged(b"*2\r\n:99\r\n$-1\r\n", data) if data.startswith(b"*4\r\n:") else data)
     with pytest.raises(Error, match="not that of a Tidecast node"):
         client.read("k", "other")
 
@@ -278,7 +278,7 @@ def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):
 def test_voters_that_another_cluster_told_of_are_forgotten(lab, relay, start_lab):
     drill = start_lab(4)
     relay.port = drill.node(drill.primary())["port"]
-    relay.on_reply = lambda link, data: forged(b"-BEHIND\r\n", data) if data.startswith(b"*2\r\n:") else data
+    relay.on_reply = lambda link, data: forged(b"-BEHIND\r\n", data) if data.startswith(b"*3\r\n:") else data
     lab.client().call("PUT", "k", "live")
     client = connect(relay.address, lab.address(5), read_timeout=10)
     assert client.read("k").values == client.read("k").values == [b"live"]
@@ -408,7 +408,7 @@ def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
     clients = [connect(relay.address, name=name, read_timeout=10) for name in ("reads", "lists")]
     lost = clients[0].write(Write().put("k", "v")) + 1
     reading = b"*2\r\n:%d\r\n$-1\r\n" % lost
-    relay.on_reply = lambda link, data: forged(reading, data) if data.startswith(b"*2\r\n:") else data
+    relay.on_reply = lambda link, data: forged(reading, data) if data.startswith(b"*3\r\n:") else data
     assert [client.read("k").sequence for client in clients] == [lost] * 2
     relay.on_reply = lambda link, data: data
     lab.run("kill", "all")
@@ -424,7 +424,7 @@ def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
 @pytest.mark.main_thread
 def test_a_read_that_spans_a_power_cut_does_not_hide_a_signal_handlers_discarded_read(lab, relay):
     def read_and_lose_power(*_):
-        relay.on_reply = lambda link, data: forged(reading, data) if data.startswith(b"*2\r\n:") else data
+        relay.on_reply = lambda link, data: forged(reading, data) if data.startswith(b"*3\r\n:") else data
         assert client.read("k").sequence == lost
         relay.on_reply = lambda link, data: data
         for step in ("kill", "start", "wait"):

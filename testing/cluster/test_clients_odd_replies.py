@@ -57,7 +57,7 @@ ODD = {
     b"READAFTER": [b"*2\r\n:5\r\n:7", b"*2\r\n:5\r\n-ERR no", b"*2\r\n:5\r\n+OK", b"*2\r\n:5\r\n*0",
                    b"*2\r\n:5\r\n$1\r\nvalue", b"*2\r\n:%d\r\n$-1" % 2**53, b"*1\r\n" * 5000 + b":1",
                    b"*99999999999", b"$99999999999", b":" + b"9" * 5000],
-    b"LIST": [b"*2\r\n:5\r\n$-1", b"*3\r\n:5\r\n:0\r\n$-1", b"*3\r\n:5\r\n:0\r\n:7"],
+    b"LIST": [b"*2\r\n:5\r\n$-1", b"*3\r\n:5\r\n:0\r\n$-1", b"*4\r\n:5\r\n:0\r\n:7\r\n:250"],
     b"WRITE": [b"-", b"-GUARD", b"-GUARD x limit", b"-GUARD 0 limit", b"-GUARD 1", b":%d" % 2**53],
     b"CLAIM": [b"-FENCED", b"-FENCED x unknown", b"-FENCED 1", b"-OUTDATED"],
     b"INFO": [b":1", b"$-1", b"*0", bulk(b"role:primary"), bulk(b"role:replica\r\nprimary:\xff")],
