@@ -56,3 +56,19 @@ The simulator's oracle took an opening with no number for a write that a table l
 
 The slow settling was first blamed on the rule for stamps, and on the 13 µs that a standby takes to derive each asker's key. Without the rule, every seed gave the same time. The cause was that a slow replica took its own long turn for the primary's silence, and asking made the turn longer.
 The greetings stay, since 64 keys would take a standby 0.8 ms in its first silence. Their own gain was not measured.
+
+## What it costs
+
+The age adds 22 instructions to a lone local read of about 3,100, and 2 to each read of a batch of 24. A remote read's reply has one more integer, and a connection for reads takes one more round trip to open.
+
+## The wait before an election
+
+A standby stood after 4 ms of silence, because a stalled primary had stopped all reads anyway. That deposed healthy primaries ([K992](bugs/K992-needless-elections.md)). Now a longer wait refuses no read, and only delays writes.
+
+| Wait | Stalls that outlast it, of five voters in 180 s on a noisy host | Writes return after a freeze, in the prototype on eight shared cores |
+|---|---|---|
+| 4 ms | 14, and five primaries were deposed | 5 to 21 ms |
+| **12 ms** | None | 15 to 26 ms |
+
+A longer wait would leave too little of the 25 ms for the election and the replicas' probes. A death notice still ends the wait at once.
+The log may now run 12 MB ahead of the standbys' disks, where it was 4 MiB, since that bound follows the wait.

@@ -16,7 +16,7 @@ A model that reviewed the code and the journal of release 0.7.0.
 
 ## Fix
 
-That lock is gone ([K1141](K1141-node-waits-for-the-disk-s-threads.md)), and stray threads keep off the node's core ([K1142](K1142-threads-off-their-cores.md)). Left to try: repeat the benchmarks on a quiet host, under `perf record --switch-events`.
+That lock is gone ([K1141](K1141-node-waits-for-the-disk-s-threads.md)), and stray threads keep off the node's core ([K1142](K1142-threads-off-their-cores.md)). A standby now [waits 12 ms](../voters-word.md#the-wait-before-an-election) where it waited 4, so only longer stalls depose a primary. Left to try: repeat the benchmarks on a quiet host, under `perf record --switch-events`.
 
 ## Test
 

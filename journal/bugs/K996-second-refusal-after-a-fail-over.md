@@ -16,7 +16,7 @@ On calm hosts, [single fail-overs](../figures-0.7.0.md#fail-overs) took 55, 72 a
 
 ## Fix
 
-That lock is gone ([K1141](K1141-node-waits-for-the-disk-s-threads.md)), and stray threads keep off the node's core ([K1142](K1142-threads-off-their-cores.md)). Left to try: repeat the benchmarks on a quiet host, under `perf record --switch-events`.
+That lock is gone ([K1141](K1141-node-waits-for-the-disk-s-threads.md)), and stray threads keep off the node's core ([K1142](K1142-threads-off-their-cores.md)). The simulator showed a second refusal of another cause, which is fixed ([K1610](K1610-late-pong-puts-off-the-next-ping.md)). Left to try: repeat the benchmarks on a quiet host, under `perf record --switch-events`.
 
 ## Test
 
