@@ -42,7 +42,7 @@ Reading the prototype again showed three holes, none of which a seed had found:
 - A commit mark that the word had raised could outlive a cut of the log, after the loss of three voters. A cut now lowers it.
 - A proof from while a site was closed could have been prolonged once it opened.
 
-The simulator's oracle took an opening with no number for a write that a table lacked. No read can tell the two apart, so it now passes over those. The other way was to count an opening as a change once a voter has synced it, but then one slow disk refuses reads.
+The simulator's oracle took an opening with no number for a write that a table lacked. No read can tell the two apart, so it now passes over those. A primary's proof is still held to them, since a deposed primary's would otherwise show only if a write followed in time. The other way was to count an opening as a change once a voter has synced it, but then one slow disk refuses reads.
 
 ## Crowds
 

@@ -14,6 +14,10 @@ struct TableOrigin {
   ClusterId cluster, book;
   std::uint64_t node = 0;
   Duration staleness{};
+  // The node does not follow the voters, who may lack acknowledged writes. Then the file says nothing else.
+  bool is_disputed = false;
+
+  static constexpr std::string_view kDisputed = "disputed\n";
 
   bool operator==(const TableOrigin&) const = default;
 
@@ -22,10 +26,12 @@ struct TableOrigin {
   }
 
   std::string text() const {
+    if (is_disputed) return std::string(kDisputed);
     return fmt::format("cluster {}\nbook {}\nnode {}\nstaleness_us {}\n", to_string(cluster), to_string(book),
                        node, staleness / 1us);
   }
   static std::optional<TableOrigin> parse(const std::string& text) {
+    if (text == kDisputed) return TableOrigin{.is_disputed = true};
     std::string name, cluster, book;
     std::uint64_t node = 0;
     std::uint32_t staleness_us = 0;

@@ -11,7 +11,9 @@ import pytest
 from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS
 from harness import eventually, open_bug, tidecast
 from operating import BRISK, status
+from test_fallback import open_reader
 from test_restore import deposit
+from tidecast import Refused
 
 
 def copy_folders(lab, voters, tmp_path):
@@ -146,6 +148,26 @@ def test_a_replica_that_was_stopped_cleanly_still_keeps_the_write(lab, tmp_path)
 def test_a_replica_that_missed_their_election_does_not_follow_them(lab, tmp_path):
     elect_without_the_replica(lab)
     assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
+
+
+def test_a_witness_s_readers_do_not_fall_back_to_them(lab):
+    def balance(reader):
+        try:
+            return reader.read("balance").values[0]
+        except Refused:
+            return None
+
+    early = open_reader(lab, 0, 1, 2, timeout=0.2)
+    elect_without_the_replica(lab)
+    eventually(lambda: lab.info(0) and is_the_replica_named(lab))
+    eventually(lambda: "lack acknowledged" in early.trouble, 10)
+    assert balance(early) is None
+    lab.run("kill", 5)
+    late = open_reader(lab, 0, 1, 2, timeout=0.2)
+    assert balance(late) is None and "lack acknowledged" in late.trouble
+    lab.run("start", 5)
+    give_the_write_up(lab)
+    eventually(lambda: not early.trouble)
 
 
 def test_they_elect_no_voter_that_was_replaced_since(replaced, tmp_path):

@@ -274,12 +274,22 @@ void Oracle::check_deadline(NodeId node, const Version& version, Instant deadlin
   if (vouched > world_.now())
     violate(kFreshness, "node {} vouches for {} ns of the future", node, (vouched - world_.now()).count());
   std::size_t first_missing = trunk_ancestor(version).depth + 1;
-  while (first_missing < trunk_.size() && is_empty_opening(*trunk_[first_missing])) first_missing++;
+  while (is_on_trunk(version) && first_missing < trunk_.size() && is_empty_opening(*trunk_[first_missing]))
+    first_missing++;
   if (first_missing == trunk_.size()) return;
   const Version& missing = *trunk_[first_missing];
   if (*missing.fate.committed < vouched) {
     violate(kFreshness, "node {} would serve {} until {} ns after {} was applied", node, describe(version),
             (deadline - *missing.fate.committed).count(), describe(missing));
+  }
+}
+
+void Oracle::check_proof(NodeId node, const Version& version, Instant proven) const {
+  check_current_at(node, version, proven);
+  const std::size_t next = trunk_ancestor(version).depth + 1;
+  if (next < trunk_.size() && *trunk_[next]->fate.committed < proven) {
+    violate(kFreshness, "node {} has a primary's proof of {} from after epoch {} opened", node,
+            describe(version), trunk_[next]->epoch.value);
   }
 }
 

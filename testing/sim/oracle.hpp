@@ -71,6 +71,8 @@ class Oracle {
 
   // `node` would serve `version` until `deadline`, even if it never ran again.
   void check_deadline(NodeId node, const Version& version, Instant deadline) const;
+  // A primary's proof says more than the voters' word does: that no later epoch had opened by then either.
+  void check_proof(NodeId node, const Version& version, Instant proven) const;
   void check_current_at(NodeId node, const Version& version, Instant time) const {
     check_deadline(node, version, time + staleness_);
   }

@@ -38,6 +38,15 @@ TEST_F(Answered, InItsOwnEpochItBindsEveryLaterPrimary) {
   EXPECT_THROW(elect(2, first), Violation);
 }
 
+TEST_F(Answered, ALaterEmptyOpeningEndsItsPrimarysProofsButNotTheVotersWord) {
+  answer(false);
+  oracle.on_applied(1, sync(elect(2, write), 3));
+  world.run_until(world.now() + 1ms);
+  oracle.check_current_at(5, write, world.now());
+  EXPECT_THROW(oracle.check_proof(5, write, world.now()), Violation);
+  EXPECT_THROW(oracle.check_current_at(5, first, world.now()), Violation);
+}
+
 TEST_F(Answered, SoItDoesIfNoLaterOpeningIsOnThreeDisks) {
   sync(elect(3, write), 2);
   answer(true);

@@ -1,4 +1,5 @@
 // Reads while the primary is silent. The oracle checks every deadline that the voters' word gives.
+#include "sim/site.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -203,6 +204,58 @@ TEST_F(VotersWord, EndsWithAHoldThatShows) {
   run(1);
   EXPECT_EQ(refusing(nodes({kReplica}), 10ms), 10ms);
 }
+
+// Whether the voters hear that their site has closed.
+class StrictPair : public Directed, public testing::WithParamInterface<bool> {
+ protected:
+  void pass(Duration time) { world.run_until(world.now() + time); }
+  void await(const std::function<bool()>& holds) {
+    for (const Instant limit = world.now() + 5s; !holds(); pass(500us)) {
+      if (world.now() > limit) fail("the scenario is stuck");
+    }
+  }
+};
+
+// Its own clock says that the lease has hardly begun, and no log shows that it has ended.
+TEST_P(StrictPair, WhoseLeaseHasEndedConfirmsNoReadOfAHeldReplica) {
+  scenario.nodes = kVoters + 1;
+  scenario.timers.confirm_reads = true;
+  const Duration lease = scenario.timers.site_lease = 200ms;
+  SitesOracle oracle(world);
+  Site live(world, scenario, oracle, 'A', nullptr);
+  std::optional<Seed> seed;
+  await([&] { return (seed = live.make_seed()).has_value(); });
+  Site warm(world, scenario, oracle, 'B', &seed.value());
+  live.connect(warm);
+  warm.connect(live);
+  live.heal();
+  warm.heal();
+  live.stop_writing();
+  pass(lease / 2);
+  const Process& primary = *live.cluster.primary();
+  live.liaison()->begin(live.cluster.primary()->clock().now(), {site::Order::Kind::pair, true});
+  pass(lease / 2);
+  Process& replica = *live.cluster.machines[kReplica].process;
+  const auto serves_a_read = [&] {
+    const Instant began = replica.clock().now();
+    pass(kStaleness);
+    return replica.is_serving() && replica.table().view().header().confirms(began);
+  };
+  ASSERT_TRUE(live.record().strict);
+  ASSERT_TRUE(serves_a_read());
+
+  const auto cut = [&](const fault::NodeSet& from, const fault::NodeSet& to) {
+    live.cluster.network.impose(fault::Rule{.from = from, .to = to, .drop = 1}, kForEver);
+  };
+  cut(nodes({primary.node}), nodes({kReplica}));
+  if (!GetParam()) cut(~nodes({kReplica}), ~nodes({kReplica}));
+  live.cut_link(kForEver);
+  ASSERT_TRUE(live.cluster.clock_faults.hold(replica, 2 * lease));
+  pass(2 * lease + kStep);
+  for (int read = 0; read < 10; read++) EXPECT_FALSE(serves_a_read());
+}
+
+INSTANTIATE_TEST_SUITE_P(VotersWord, StrictPair, testing::Bool());
 
 }  // namespace
 }  // namespace tidecast::sim

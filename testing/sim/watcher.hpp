@@ -22,9 +22,10 @@ class Watcher {
   // The same table has come there by records that on_applied() has not seen.
   void on_caught_up(const log::Point& point);
   void on_applied(Bytes records);
-  // Until the next load, an entry may fail its check.
   // Its table has all that was applied by then, whatever any clock has done.
   void check_current_at(Instant time) const { oracle_.check_current_at(node_, *version_, time); }
+  void check_proof(Instant proven) const { oracle_.check_proof(node_, *version_, proven); }
+  // Until the next load, an entry may fail its check.
   void on_bit_flipped() { may_be_damaged_ = true; }
   void on_sent(frame::Kind kind, Bytes head);
   // Hands the message over, and checks that one of an old epoch changes nothing.

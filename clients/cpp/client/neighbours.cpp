@@ -131,6 +131,13 @@ void Neighbours::keep_best(bool may_retry) {
 
 bool Neighbours::follow_origin() {
   const std::optional<TableOrigin> origin = read_origin(origin_file_);
+  if (origin && origin->is_disputed) {
+    cluster_.reset();
+    const std::lock_guard lock(mutex_);
+    nodes_.clear();
+    trouble_ = "its node says that the voters may lack acknowledged writes, so it asks no other";
+    return false;
+  }
   if (!origin && !cluster_)
     set_trouble(fmt::format("{} does not say whose the table is: its node writes that once it has joined",
                             origin_file_.string()));

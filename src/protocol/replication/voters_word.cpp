@@ -29,6 +29,8 @@ Testimony VotersWord::own() const { return {epoch_, context_.log.last_change(), 
 
 void VotersWord::answer(Instant now) {
   next_answer_ = now + context_.timers().testimony_gap();
+  // No log shows that a lease has ended, and an asker whose clock was held cannot tell.
+  if (!context_.is_surely_open(now)) return askers_.clear();
   if (askers_.size() <= kMostUnicasts) {
     for (const Asker& asker : askers_)
       context_.send(asker.node, frame::Kind::testimony, own(), bytes_of(asker.nonce));

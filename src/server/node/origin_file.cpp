@@ -9,7 +9,8 @@
 namespace tidecast::node {
 
 void OriginFile::keep(const TableOrigin& origin) {
-  if (!origin.cluster || !origin.book || (origin == written_ && ::access(file_.c_str(), F_OK) == 0)) return;
+  const bool is_known = origin.is_disputed || (origin.cluster && origin.book);
+  if (!is_known || (origin == written_ && ::access(file_.c_str(), F_OK) == 0)) return;
   const std::string text = origin.text(), draft = file_.string() + ".new";
   ::unlink(draft.c_str());
   const Fd file = create_for_owner(draft, O_WRONLY | O_EXCL);
