@@ -20,7 +20,7 @@ A read that fails 16 times takes the writer's mutex, since one of 256 busy keys 
 
 ## Measurements
 
-`benchmarks/feed.py readers` ran on a quiet 32-core EPYC, with values of 400 bytes, keys drawn evenly, and every answer checked. These are millions of reads a second on one thread / on four, and then on four in batches of 64.
+`benchmarks/feed.py readers` ran once with each on a quiet 32-core EPYC, with values of 400 bytes, keys drawn evenly, and every answer checked. These are millions of reads a second on one thread / on four, and then on four in batches of 64.
 
 | Keys | Writes a second | The mutex | Stripes |
 |---|---|---|---|
@@ -31,3 +31,4 @@ A read that fails 16 times takes the writer's mutex, since one of 256 busy keys 
 
 So it scaled, but a lone read took about 1 µs, and in one case more than under the mutex. It had three misses in a row, for the slot, the entry's head and the rest of its value, and a walk of the page tables.
 The value's lines are now fetched together with the head, by the size of the last value, and a mirror of over 32 MiB asks for huge pages. The benchmark had also missed the cache in its own table of keys, and now spells each key.
+Those three changes have not been timed on a quiet machine, so 5 million lone reads a second are not yet shown.

@@ -35,4 +35,4 @@ These are milliseconds on three busy cores of a Xeon, with no writes. About 35 m
 Before, four fifths of those 100 mirrors had spilled onto the voters. Now the replica gave them all. Among stand-ins, the old code's spilled mirrors came out empty and failed the check, so that cell has no figure.
 
 The first run of `benchmarks/feed.py starts` on 32 cores gave no figure. It restarted the replica to change its patterns, and was still waiting for that when its 190 s ended, with the old code too. Its standbys are stand-ins, which have no table to send, and we did not trace it further.
-It now asks one replica for the same keys by a prefix that its pattern covers, and by one that it does not.
+It now asks one replica for the same keys by a prefix that its pattern covers, and by one that it does not. That form has not been run at 30 million keys. Without a group, the figures above say that it will miss its second.

@@ -24,11 +24,11 @@ Quiet consumers are still visited every 10 ms. That kept the rules for `WAIT` an
 
 The first index was a radix tree. On a busy Xeon, with 1,000 prefixes that all got writes, a change cost about 400 ns: 215 in the tree, 140 to pack it into a reply, and 50 to decode and copy it. We had expected 40 for the tree.
 Half of the tree's share was `memchr`, which a vector comparison replaced. The rest is five levels of dependent loads and branches, so the tree gave way to a hash table with one probe for each size of prefix.
-The search for a consumer's first change now also starts from the end of its list, and the changes are prefetched. These were not timed apart from the hash table.
+The search for a consumer's first change now also starts from the end of its list, and the changes are prefetched. Neither these nor the hash table have been timed against the tree, so their gain is not known.
 
 ## Measurements
 
-`benchmarks/feed.py crowd` ran at 1.5 million writes a second on a quiet 32-core EPYC, with every write checked. Times are milliseconds from the primary's stamp to the consumer, so they include the commit and the syncs, at p50 / p99.
+`benchmarks/feed.py crowd` ran once at 1.5 million writes a second on a quiet 32-core EPYC, with every write checked. Times are milliseconds from the primary's stamp to the consumer, so they include the commit and the syncs, at p50 / p99.
 
 | Consumers | Their share of the writes | Client threads | Radix tree |
 |---|---|---|---|
