@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "link/sending.hpp"
+#include "link/arbiter.hpp"
 #include "link/test_cable.hpp"
 
 namespace tidecast::link {
@@ -184,6 +185,22 @@ TEST_P(PacketTraffic, AStuckWireLosesTheOldestFramesAndCountsThem) {
   Buffer last;
   for (Bytes frame; !(frame = far->receive()).empty();) last.assign(frame.begin(), frame.end());
   EXPECT_EQ(last, numbered_frame(kFrames - 1, 9000));
+}
+
+TEST_P(PacketTraffic, AFullNetworkHoldsUpASenderOnlyIfNoOtherWorks) {
+  lay_wire("8bit", "8m");
+  ip("link add second up mtu 9000 type veth peer name beyond mtu 9000");
+  ip("link set beyond up");
+  const auto stuck = plug("near"), second = plug("second");
+  Arbiter arbiter(2, {1ms, 1s}, {{frame::Secret{}}}, 0, {1, 1});
+  arbiter.set_link(0, stuck.get(), stuck->mac());
+  arbiter.set_link(1, second.get(), second->mac());
+  for (int frame = 0; frame < 100; frame++) arbiter.send(kEveryone, frame::Kind::data, {}, Buffer(8000));
+  arbiter.flush();
+  EXPECT_TRUE(arbiter.has_unsent());
+  EXPECT_FALSE(arbiter.is_backed_up());
+  arbiter.set_link(1, nullptr, {});
+  EXPECT_TRUE(arbiter.is_backed_up());
 }
 
 // The word in which the kernel shows how many frames it has taken from an xdp link's send ring.
