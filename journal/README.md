@@ -33,6 +33,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [sixteen-replicas.md](sixteen-replicas.md) | Why does a lab of 16 replicas carry fewer writes than one of 8? |
 | [outside-the-table.md](outside-the-table.md) | What do the node threads, the link and the disks cost a write, and what lifted their ceiling? |
 | [sending-thread.md](sending-thread.md) | What limits the write rate at an MTU of 1,500, and what does a thread for the sends gain? |
+| [sealing-threads.md](sealing-threads.md) | What do sealing on other cores and opening in place gain, and what is left of the link? |
 | [hops-of-a-write.md](hops-of-a-write.md) | Where does a write's time go between its client and a replica, and where does a follower's? |
 | [spacing-confirmations.md](spacing-confirmations.md) | Why did a standby cost more than a plain replica, and why did one pace law hold less at 64 replicas? |
 | [catch-up-beside-writers.md](catch-up-beside-writers.md) | How does a replica catch up without slowing the writers, and what must give in an overload? |

@@ -3,6 +3,8 @@
 **Problem.** Once deciding and applying run on several threads, the node threads, the link and the disks set the limit. Three million `trading` writes a second leave each 333 ns, and five million 200.
 The primary's node thread showed 530 to 580 ns on an EPYC of family 25.
 
+[Sealing on other cores](sealing-threads.md) has later figures.
+
 ## Method
 
 That figure misleads, since a polling thread with time to spare takes small batches. So `experiments/free-table.patch` makes deciding and applying free, which saturates the rest. It checks no answers and makes no reads.

@@ -12,7 +12,7 @@ namespace tidecast::link {
 
 // A welcome with the longest history fits.
 constexpr std::size_t kLeastMtu = 1400;
-// One sealer already outruns the sender, on the processors that were timed.
+// One sealer already keeps up with the sender, on the processors that were timed.
 constexpr std::size_t kMostSenderCores = 4;
 
 enum class Type { packet, xdp };

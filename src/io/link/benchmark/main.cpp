@@ -1,10 +1,12 @@
 // What a frame costs to seal, open and send over a veth pair. Run it as root: link_benchmark CORE CORE
+// [CORE...] The cores after the first also serve as `sender_cores` for a stream.
 #include <algorithm>
 #include <thread>
 
 #include "base/clock.hpp"
 #include "base/threads.hpp"
 #include "frame/envelope.hpp"
+#include "link/arbiter.hpp"
 #include "link/test_cable.hpp"
 
 namespace tidecast::link {
@@ -71,18 +73,53 @@ void measure_link(Type type, std::size_t frame_size, int far_core) {
   fmt::print(" {:5.0f} ns on one core, round trip {:5.0f} ns\n", on_one_core, round_trip);
 }
 
+// A primary's turns, with nothing else to do. Nothing listens at the far end, as with a NIC.
+void measure_stream(std::size_t mtu, std::span<const int> sender_cores) {
+  enter_network_namespace();
+  lay_cable(mtu);
+  const auto near = open({.interface = "near", .sender_cores = {sender_cores.begin(), sender_cores.end()}});
+  Arbiter arbiter(1, {}, {{frame::Secret{}}}, 0, {1, 1});
+  arbiter.set_link(0, near.get(), near->mac());
+  const Buffer head(104), log(1 << 20);
+  const std::size_t size = frame::max_body(mtu) - head.size();
+  double frames = 0;
+  Duration busy{};
+  const Instant start = Clock::now();
+  for (std::size_t at = 0; Clock::now() < start + 500ms;) {
+    const Instant began = Clock::now();
+    int sent = 0;
+    for (; sent < 4 && !arbiter.is_backed_up(); sent++, at = (at + size) % (log.size() - size))
+      arbiter.send(kEveryone, frame::Kind::data, head, Bytes(log).subspan(at, size), true);
+    arbiter.flush();
+    if (sent > 0) busy += Clock::now() - began;
+    frames += sent;
+  }
+  const Sending sending = near->sending();
+  fmt::print(
+      "stream   {:5} B, {} helpers: {:5.0f} ns a frame. Busy: user {:5.0f}, sealer {:5.0f}, sender {:5.0f}\n",
+      mtu, sender_cores.size(), 5e8 / frames, static_cast<double>(busy.count()) / frames,
+      1e3 * static_cast<double>(sending.sealer.microseconds) / frames,
+      1e3 * static_cast<double>(sending.sender.microseconds) / frames);
+}
+
 }  // namespace
 }  // namespace tidecast::link
 
 int main(int argc, char** argv) {
   using namespace tidecast::link;
-  if (argc != 3) {
-    fmt::print(stderr, "usage: link_benchmark CORE CORE\n");
+  if (argc < 3) {
+    fmt::print(stderr, "usage: link_benchmark CORE CORE [CORE...]\n");
     return 2;
   }
   const int near_core = std::stoi(argv[1]), far_core = std::stoi(argv[2]);
   tidecast::place_thread("near", {&near_core, 1});
-  for (const std::size_t size : {112, 1514, 3840, 9014}) measure_envelope(size);
+  for (const std::size_t size : {160, 1514, 3840, 9014}) measure_envelope(size);
   for (const std::size_t size : {112, 1514, 3840, 9014}) measure_link(Type::packet, size, far_core);
   for (const std::size_t size : {112, 1514, 3840}) measure_link(Type::xdp, size, far_core);
+  std::vector<int> cores;
+  for (int word = 2; word < argc; word++) cores.push_back(std::stoi(argv[word]));
+  for (const std::size_t mtu : {1500, 9000}) {
+    for (std::size_t count = 0; count <= cores.size(); count++)
+      measure_stream(mtu, std::span(cores).first(count));
+  }
 }
