@@ -23,10 +23,12 @@ class Ages {
   void on_requests() {
     if (is_wanted()) received_ = Clock::now();
   }
-  // Before each try at a read. False if it would be too old.
+  // Before each try at a read. False if it would be too old, or is stale.
   bool admits(const table::View& table) {
-    if (is_wanted()) age_us_ = table::Viewer::age_us(table, received_);
-    return !is_too_old();
+    if (!is_wanted()) return true;
+    age_us_ = table::Viewer::age_us(table, received_);
+    return (age_us_ <= table::Viewer::kUsualAgeUs || table::Viewer::is_proven(table, received_, age_us_)) &&
+           !is_too_old();
   }
   bool is_too_old() const { return limit_us_ != 0 && age_us_ > limit_us_; }
   Reading refusal(const table::View& table) const {

@@ -93,6 +93,7 @@ void Reader::set_patience(std::chrono::microseconds patience) {
 
 void Reader::set_max_age(std::chrono::microseconds age) {
   state_->max_age_us = age == 0us ? UINT64_MAX : std::max(age, 0us).count();
+  state_->usual_age_us = std::min(state_->max_age_us, table::Viewer::kUsualAgeUs);
 }
 
 }  // namespace tidecast

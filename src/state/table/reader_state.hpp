@@ -82,7 +82,11 @@ struct Reader::State {
     age_us = table::Viewer::age_us(table->view(), waiting.start);
     const bool may_try =
         table->view().header().confirms(waiting.start) || shadow || await_confirmation(waiting.start);
-    return may_try && age_us <= max_age_us ? now : table::Viewer::kUnconfirmed;
+    return may_try && (age_us <= usual_age_us || admits_older(waiting.start)) ? now
+                                                                              : table::Viewer::kUnconfirmed;
+  }
+  [[gnu::noinline, gnu::cold]] bool admits_older(Instant start) {
+    return table::Viewer::is_proven(table->view(), start, age_us) && age_us <= max_age_us;
   }
   Instant admit(const Waiting& waiting) { return admit(waiting, waiting.start); }
   // After a try that was served.
@@ -150,8 +154,9 @@ struct Reader::State {
   struct Finding;
   std::shared_ptr<Finding> finding;  // From the first find() on.
   Duration patience = 1ms;
-  std::uint64_t age_us = 0, max_age_us = UINT64_MAX;  // The first is that of the last try.
-  std::uint64_t most_spun_work = UINT64_MAX;          // By one read, beyond its patience.
+  std::uint64_t age_us = 0, max_age_us = UINT64_MAX;        // The first is that of the last try.
+  std::uint64_t usual_age_us = table::Viewer::kUsualAgeUs;  // Or that limit, if it is less.
+  std::uint64_t most_spun_work = UINT64_MAX;                // By one read, beyond its patience.
   Instant next_look;
 };
 

@@ -212,6 +212,30 @@ TEST_F(ReaderTest, NamesEachRefusal) {
   EXPECT_TRUE(reading.values.empty());
 }
 
+TEST_F(ReaderTest, AReadThatANewProofLetsThroughDoesNotShowTheAgeOfOneThatHadExpired) {
+  Table table(file, kCapacity);
+  write(table, "k", "v");
+  const Instant long_ago = Clock::now() - 1s, future = Clock::now() + 1h;
+  std::atomic<int> asked = 0, expired = 0;
+  const std::jthread node([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (asked == expired) continue;
+      table.serve_until({}, long_ago);
+      ++expired;
+      for (int pause = expired % 64; pause > 0; pause--) std::ignore = Clock::now();
+      table.serve_until(future, future);
+    }
+  });
+  Reader reader = Reader::open(file);
+  reader.set_patience(1min);
+  for (const Instant end = Clock::now() + 300ms; Clock::now() < end;) {
+    for (++asked; expired != asked;) std::this_thread::yield();
+    const Reading reading = reader.read({"k"});
+    ASSERT_TRUE(reading);
+    ASSERT_EQ(reading.age_us, 0);
+  }
+}
+
 TEST_F(ReaderTest, ShowsTheAgeOfThePrimarysProofAndRefusesBeyondItsOwnLimit) {
   Table table(file, kCapacity);
   write(table, "k", "v");
