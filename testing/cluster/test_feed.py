@@ -347,7 +347,10 @@ def test_mirrors_without_passwords_leave_an_operator_an_export(start_lab):
         mirror = stack.enter_context(lab.client(5))
         mirror.call("PING")
         mirror.send("EXPORT", "large:")
-        return mirror.socket.recv(9) == b"-ERR busy"
+        idle = bytes([254]) + bytes(15)  # These steps come first, if the shared pass is slow.
+        while isinstance(reply := mirror.receive(), bytes) and reply == idle * (len(reply) // len(idle)):
+            assert reply
+        return str(reply).startswith("ERR busy")
 
     with ExitStack() as stack:
         eventually(is_busy)
