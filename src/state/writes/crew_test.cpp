@@ -137,7 +137,7 @@ class Node {
 class Crews : public testing::TestWithParam<std::size_t> {
  protected:
   const std::size_t seed = GetParam();
-  const Crew::Settings crew{.threads = std::array<std::size_t, 5>{2, 3, 6, 8, 1}[seed % 5],
+  const Crew::Settings crew{.threads = std::array<std::size_t, 7>{2, 3, 4, 5, 6, 8, 1}[seed % 7],
                             .least_slots = seed % 4 == 0 ? 8U : 0U};
 
   // Small tables are often full.
