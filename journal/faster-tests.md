@@ -27,6 +27,9 @@ These are from one virtual machine whose host withheld 15 to 40% of its time, so
 | The lab tests take the client library from the main build | Each of 11 workers built it. Three tests still do, since that build is their subject. |
 | Lint, models, fuzzers, sanitizers' builds and the simulator run beside the labs, in the scheduler's idle class | They use the cores that labs leave. A lab's thread takes a core from them at once. |
 | Tests that judge speed are `scripts/test timed` | The narrow links, two tests of lag and the strict demo no longer need the machine to themselves. A test that the bounds on lag are true stays required. |
+| The simulator's tests run in eight parts, and the three longest unit suites in four. Each part of the simulator lists the coverage marks that it missed, and `sim_marks` fails if one is in every list. | The simulator took 207 s on a busy machine, from 15 minutes. |
+| The models and the simulator start first, and the wide jobs fill the cores that they leave | The longest search no longer begins after the lint. It was not timed alone. |
+| The simulator no longer runs under the thread sanitizer | It starts no thread, so that could find nothing. It was the longest job, at over 80 processor minutes if its parts were alike. |
 
 ## Tried and left
 
