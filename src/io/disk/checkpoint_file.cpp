@@ -29,13 +29,22 @@ CheckpointWriter::~CheckpointWriter() {
   }
 }
 
-// A reservation that fails harms nothing, unlike a write. It ends a block beyond the writes, which would
-// otherwise restore the size of a file that was cut short.
 void CheckpointWriter::reserve(std::uint64_t stream_bytes) {
   if (stream_bytes <= reserved_bytes_ && file_bytes_ > 0) return;
   const std::uint64_t ahead =
       std::min(stream_bytes + std::min(stream_bytes / 8, kMostReservedAhead), expected_bytes_);
-  const std::uint64_t reserved = round_up(std::max(stream_bytes, ahead), WriteBehind::kPieceBytes);
+  if (ahead > stream_bytes) try {
+      return grow_for(ahead);
+    } catch (const wal::Blocked&) {
+      expected_bytes_ = 0;  // The stream may yet end within the room that is left.
+    }
+  grow_for(stream_bytes);
+}
+
+// A reservation that fails harms nothing, unlike a write. It ends a block beyond the writes, which would
+// otherwise restore the size of a file that was cut short.
+void CheckpointWriter::grow_for(std::uint64_t stream_bytes) {
+  const std::uint64_t reserved = round_up(stream_bytes, WriteBehind::kPieceBytes);
   const std::uint64_t size = kCheckpointLabelBytes + reserved + wal::kBlock;
   const std::uint64_t written = kCheckpointLabelBytes + behind_->drain();
   const wal::CutCheck uncut(file_, file_bytes_, std::min(written, file_bytes_));

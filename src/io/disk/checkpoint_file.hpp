@@ -58,7 +58,8 @@ struct CheckpointLabel {
 // Removes its file unless it was published.
 class CheckpointWriter {
  public:
-  // Each reservation waits for the disk, so within `expected_bytes` it reserves well ahead of the stream.
+  // Each reservation waits for the disk, so within `expected_bytes` it reserves well ahead of the stream,
+  // until the disk refuses that.
   explicit CheckpointWriter(const wal::Entry& unfinished, std::uint64_t expected_bytes = 0);
   CheckpointWriter(const CheckpointWriter&) = delete;
   CheckpointWriter& operator=(const CheckpointWriter&) = delete;
@@ -79,9 +80,10 @@ class CheckpointWriter {
 
  private:
   void reserve(std::uint64_t stream_bytes);
+  void grow_for(std::uint64_t stream_bytes);
 
   wal::File file_;
-  const std::uint64_t expected_bytes_;
+  std::uint64_t expected_bytes_;
   std::uint64_t stream_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t file_bytes_ = 0;  // It changes only while nothing is being written.

@@ -448,6 +448,21 @@ TEST_P(HiddenCut, IsNoticedWhenAWriteReachesASegmentsEnd) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, HiddenCut, testing::Values(0, 2 * wal::kBlock, wal::kBlock + 99'999));
 
+// A table of small entries is several times the size of its stream.
+TEST(CheckpointRoom, NeedBeNoMoreThanItsStreamsWhateverWasExpected) {
+  const Scratch scratch;
+  const Folder folder(scratch / "voter", Folder::Access::create);
+  const Buffer piece(WriteBehind::kPieceBytes, std::byte{1});
+  for (const std::uint64_t pieces : {30, 31, 32}) {
+    const std::uint64_t size = pieces * piece.size();
+    CheckpointWriter checkpoint(folder.unfinished("checkpoint"), 3 * size);
+    quota_bytes = size + piece.size() / 2;
+    EXPECT_NO_THROW(while (checkpoint.stream_bytes() < size) checkpoint.append(piece));
+    EXPECT_THROW(checkpoint.append(piece), wal::Blocked);
+    quota_bytes = 0;
+  }
+}
+
 // Cuts the draft to nothing before each look that `publish` takes, in turn. `make` returns that call.
 void expect_every_cut_noticed(const char* stem,
                               const std::function<std::function<void()>(const Folder&)>& make) {
