@@ -72,3 +72,21 @@ A standby stood after 4 ms of silence, because a stalled primary had stopped all
 
 A longer wait would leave too little of the 25 ms for the election and the replicas' probes. A death notice still ends the wait at once.
 The log may now run 12 MB ahead of the standbys' disks, where it was 4 MiB, since that bound follows the wait.
+
+## On 32 quiet cores
+
+`benchmarks/targets silence` has these settings. Commits `b41821c` and `c24895d` ran in turn, three times each, on an EPYC. The later one has other changes too. A refusal counts on any node but the primary, until 100 ms after the fault.
+A cell of times gives the range of the runs' medians in ms, and then the worst try.
+
+| 16 replicas, 0.65 to 0.9 million `trading` writes a second | Tries with no read refused | The most that a node refused | One writer resumes after |
+|---|---|---|---|
+| The primary freezes, before | 0 of 30 | 4.5 to 4.6; 12.2 | 6.9 to 7.2; 7.8 |
+| With the word, and a wait of 12 ms | 26 of 30 | 0; 2.2 | 14.9 to 15.3; 16.0 |
+| It is cut off, before | 0 of 30 | 4.7 to 5.0; 14.1 | 8.9 to 9.1; 14.4 |
+| With the word | 13 of 30 | 0 to 12.2; 17.3 | 16.7 to 16.9; 17.9 |
+| Its process dies, with the word | 18 of 20 | 0; 0.8 | 5.2 to 5.5; 10.3 |
+
+The other runs of the last row, and all of the older commit's, met their time limit. **The goal of 95 tries in 100 is missed.** The refusals that were traced after a freeze were of single replicas, at other moments than the fault's, and as long as those between the tries. A cut is [K1611](bugs/K1611-last-frames-of-a-lost-primary.md).
+
+**64 replicas on those cores got worse.** At 0.2 million writes a second they saturate the machine, and every try refused reads with either commit. Between the tries, the older one refused 0.2 to 1.1% of reads, and the later one 6.2 to 7.4%.
+That was not traced. The likely cause is that a late switch looks like a silent primary, and the inquiries then make it later. So a node now saves up 128 inquiries, and earns one in 10 ms. That limit has run only in the simulator.

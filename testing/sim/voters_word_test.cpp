@@ -104,6 +104,20 @@ TEST_F(VotersWord, IsNotAskedForWhileThePrimaryIsHeard) {
   EXPECT_EQ(process(kReplica).peer().counters().inquiries, asked);
 }
 
+TEST_F(VotersWord, IsSeldomAskedForOnceSilencesKeepComing) {
+  start_idle();
+  const auto inquiries_in_stalls = [&](int stalls) {
+    const std::uint64_t before = process(kReplica).peer().counters().inquiries;
+    for (int stall = 0; stall < stalls; stall++) {
+      process(0).pause_until(world.now() + kStaleness);
+      trial->run_for(2 * kStaleness);
+    }
+    return process(kReplica).peer().counters().inquiries - before;
+  };
+  EXPECT_GT(inquiries_in_stalls(100), 100U);
+  EXPECT_LE(inquiries_in_stalls(100), 21U);
+}
+
 TEST_F(VotersWord, CountsFromTheAskingHoweverLateTheAnswers) {
   start_idle();
   cut(nodes({0}), nodes({kReplica}));

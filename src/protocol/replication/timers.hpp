@@ -99,6 +99,10 @@ struct Timers {
   Duration inquiry_gap(std::size_t plain_replicas) const {
     return std::max(staleness * 3 / 10, heartbeat * static_cast<int>(plain_replicas) / 50);
   }
+  // Short silences keep coming where cores are saturated, and inquiries add to their cause. So a node saves
+  // up enough for two whole silences, and earns one more in this time.
+  Duration inquiry_cost() const { return 10 * staleness; }
+  Duration inquiry_savings() const { return 128 * inquiry_cost(); }
   // Between a voter's answers.
   Duration testimony_gap() const { return std::min(staleness / 16, heartbeat); }
   // Between one node's greeting and the next node's, and between one node's own.

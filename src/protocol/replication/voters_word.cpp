@@ -129,13 +129,14 @@ bool VotersWord::shows_current(const Round& round) const {
 Instant VotersWord::next_inquiry() const {
   const Timers& timers = context_.timers();
   return std::max(
-      std::max(context_.proven_at, context_.attested_at) + timers.staleness - timers.inquiry_lead(),
-      rounds_[0].asked + timers.inquiry_gap(plain_replicas_));
+      {std::max(context_.proven_at, context_.attested_at) + timers.staleness - timers.inquiry_lead(),
+       rounds_[0].asked + timers.inquiry_gap(plain_replicas_), spent_until_ - timers.inquiry_savings()});
 }
 
 void VotersWord::ask(Instant now) {
   const Settings& settings = context_.settings;
   context_.counters.inquiries++;
+  spent_until_ = std::max(spent_until_, now) + context_.timers().inquiry_cost();
   std::shift_right(rounds_.begin(), rounds_.end(), 1);
   rounds_[0] = {now};
   const Inquiry inquiry{epoch_, {settings.incarnation, now.time_since_epoch().count()}};

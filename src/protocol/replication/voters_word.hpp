@@ -79,6 +79,7 @@ class VotersWord {
   Instant unled_at_{};           // When its primary was last silent, or new. It asks until a proof is later.
   NodeId prover_ = kEveryone;    // Its primary before that, which is not asked.
   std::array<Round, 3> rounds_;  // From the newest.
+  Instant spent_until_{};        // When it will have earned back its inquiries.
   Instant next_greeting_{};
 
   std::vector<Asker> askers_;
