@@ -178,7 +178,7 @@ class Process final : public Port, public replication::Host {
   std::optional<Address> detour_;
   std::vector<std::uint64_t> keyed_;  // By sender: the incarnation whose key it has.
   std::uint64_t clock_faults_ = 0;
-  Instant proven_, deadline_;  // At the last check_age().
+  Instant proven_, deadline_;         // At the last check_age().
   std::map<Instant, Instant> pings_;  // When each left: by its own clock, and truly.
   Instant syncs_witness_{};
   Instant last_scrub_ = last_turn_;

@@ -5,8 +5,8 @@
 
 #include <filesystem>
 
-#include "link/sending.hpp"
 #include "link/arbiter.hpp"
+#include "link/sending.hpp"
 #include "link/test_cable.hpp"
 
 namespace tidecast::link {
