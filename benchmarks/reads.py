@@ -32,7 +32,7 @@ def build(folder: Path, root: Path, is_lone: bool) -> None:
                    SOURCES / f"{name}.cpp", root / "build/clients/cpp/libtidecast.a", "-lssl", "-lcrypto"]
                   for name in names),
                 ["javac", "-cp", JNA, "-sourcepath", f"{root}/clients/java:{SOURCES}", "-d", folder,
-                 SOURCES / ("Lone.java" if is_lone else "Batches.java")]]
+                 SOURCES / ("Lone.java" if is_lone else "InBatches.java")]]
     with ThreadPoolExecutor() as pool:
         list(pool.map(subprocess.check_call, commands))
     os.environ.update(LD_LIBRARY_PATH=f"{root}/build", PYTHONPATH=f"{root}/build/clients/python")
@@ -83,7 +83,7 @@ def run_size(stack: ExitStack, folder: Path, accounts: int, options: argparse.Na
     java, cores = ["java", "-cp", f"{JNA}:{folder}"], CORES[-8:-1] if len(CORES) > 8 else CORES
     programs: list[list[object]] = [[folder / "lone"], [*java, "Lone"]]
     if not options.lone:
-        programs += [[folder / "batches"], [*java, "Batches"]]
+        programs += [[folder / "batches"], [*java, "InBatches"]]
     rows = [row for each in programs for row in lines_of(start(*each, cores=cores, seconds=options.seconds))]
     rows += lines_of(start(sys.executable, "-B", SOURCES / "checks.py", cores=cores, seconds=options.seconds,
                            last="lone" if options.lone else ""))

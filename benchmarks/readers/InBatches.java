@@ -9,8 +9,8 @@ import tidecast.NodeSource;
 import tidecast.Reader;
 
 /** Batches, with the time to fill them and to judge their answers. */
-public final class Batches {
-  private Batches() {}
+public final class InBatches {
+  private InBatches() {}
 
   public static void main(String[] arguments) throws IOException {
     Lone.load(arguments);
