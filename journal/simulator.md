@@ -91,3 +91,8 @@ Before release 0.5.0, every directed, full-size and surge scenario passed seeds 
 reading at which the bounds were dropped, and its answer was ignored. Accepting it would be unsound, since a probe from before a hold may carry the same reading. So it now leaves a turn later.
 
 One run in twenty founds its cluster under faults with uneven `memory`. A further 7,000 runs that all did so passed.
+
+## Outcomes that are never revealed
+
+Seed 1010175 with two sites seemed to show a wrong `OUTOFORDER`, just after a bit flipped in a primary with six sequencer threads. The table had already been marked as damaged. The oracle had looked at the batch between its evaluation and its close, which drops it.
+So while a table is marked as damaged, the oracle now sees a batch only once the log has taken it. An outcome that rests on damage and leaves the queue still fails the run.

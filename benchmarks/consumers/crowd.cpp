@@ -33,7 +33,7 @@ template <class T>
 T take(std::string_view& bytes) {
   T value;
   check(bytes.size() >= sizeof value, "a reply is cut short");
-  std::memcpy(&value, bytes.data(), sizeof value);
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof value);
   bytes.remove_prefix(sizeof value);
   return value;
 }
@@ -174,6 +174,7 @@ int main(int count, char** words) {
   for (const Consumer& consumer : consumers) await([&] { return consumer.has_begun || consumer.has_failed; });
 
   std::vector<std::future<Counts>> writers;
+  writers.reserve(kWriters);
   for (int writer = 0; writer < kWriters; ++writer) {
     writers.push_back(std::async(std::launch::async, make_writes, writer, servers, consumers.size(),
                                  std::stod(given[1]) / kWriters, std::stod(given[2]), seconds));

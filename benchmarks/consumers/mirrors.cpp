@@ -46,6 +46,7 @@ std::int64_t quantity_of(const std::optional<std::string_view>& value, std::size
 // Runs `work` with each number on a thread of its own, and returns the sum of the results.
 std::int64_t in_threads(std::size_t count, const auto& work) {
   std::vector<std::future<std::int64_t>> threads;
+  threads.reserve(count);
   for (std::size_t each = 0; each < count; ++each)
     threads.push_back(std::async(std::launch::async, work, each));
   std::int64_t sum = 0;

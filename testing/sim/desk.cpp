@@ -26,8 +26,8 @@ void Desk::on_submitted(writes::Batch& submitted, const replication::Ticket& tic
   undecided_.push_back(&held);
 }
 
-void Desk::show_decisions() {
-  for (; !undecided_.empty() && !undecided_.front()->batch->outcomes.empty(); undecided_.pop_front())
+void Desk::show_decisions(std::size_t unsure) {
+  for (; undecided_.size() > unsure && !undecided_.front()->batch->outcomes.empty(); undecided_.pop_front())
     show(*undecided_.front());
 }
 

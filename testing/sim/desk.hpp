@@ -34,8 +34,8 @@ class Desk final : replication::Intake::Listener {
 
   void add(std::shared_ptr<Batch> batch);
   bool submit(Instant now, replication::Peer& peer);
-  // Call before the table can have applied what the sequencer has decided.
-  void show_decisions();
+  // Call before the table can have applied what the sequencer has decided. It leaves out the `unsure` newest.
+  void show_decisions(std::size_t unsure);
   void answer(const replication::Peer& peer);
 
  private:

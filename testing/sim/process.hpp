@@ -128,6 +128,7 @@ class Process final : public Port, public replication::Host {
   // One that missed a rise of the capacity exits, and starts again with its new settings. So does one that
   // loses its table while its log is paused or its files are gone.
   void turn_or_exit();
+  void show_decisions();
   bool run_sequencer();
   bool run_appliers();
   void turn();

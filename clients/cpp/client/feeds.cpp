@@ -15,6 +15,7 @@ std::optional<Cursor> to_cursor(const std::string& text) {
 }
 
 // What a mirror and its sessions have in common.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its members end in reverse order.
 struct SharedMirror {
   SharedMirror(const client::Origin& origin, const MirrorOptions& options)
       : shown(origin.shown), copy(options) {}

@@ -14,6 +14,7 @@ namespace tidecast::client {
 //
 // A read takes no lock. Only one that keeps meeting writes to its keys waits for a turn, so that it cannot
 // starve.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): readers and the writer keep to their own lines.
 class MirrorCopy {
  public:
   // The changing thread's turn. Readers see each advance(), and listings and saves only its end.

@@ -78,7 +78,8 @@ class ScriptedNode {
       return size;
     }
     std::string_view rest = input;
-    if (parse_reply(resp = binary::take_as_resp(rest), command) == 0) return 0;
+    resp = binary::take_as_resp(rest);
+    if (parse_reply(resp, command) == 0) return 0;
     tags.push_back(std::uint32_t{load<binary::Head>(to_bytes(input).data()).tag});
     return input.size() - rest.size();
   }
