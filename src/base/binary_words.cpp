@@ -24,21 +24,37 @@ class Translation {
  private:
   template <std::size_t... kIndex>
   [[gnu::always_inline]] bool take_any(std::string_view verb, std::index_sequence<kIndex...> /*indexes*/) {
-    return ((is(verb, kClauses[kIndex].name) && (take(kClauses[kIndex]), true)) || ...);
+    return ((is(verb, kClauses[kIndex].name) && (take<kIndex>(), true)) || ...);
   }
 
-  [[gnu::always_inline]] void take(const Grammar& grammar) {
-    at_ = put_code(at_, grammar.code);
-#pragma GCC unroll 4
-    for (const char operand : grammar.operands) {
-      if (operand == 'c') return take_claim();
-      if (next_ == end_) return;
-      const std::string_view word = *next_++;
-      if (operand == '*') return take_fields(word);
-      at_ = operand == 'b'   ? put_bytes(at_, word)
-            : operand == 'n' ? put_numeric(at_, word)
-            : operand == 'v' ? put_value(at_, word)
-                             : put_sequence_word(at_, word);
+  // The operands are chosen while compiling. Left to the optimiser, they took the fuzzers' build ten minutes.
+  template <std::size_t kIndex, std::size_t kOperand = 0>
+  [[gnu::always_inline]] void take() {
+    constexpr Grammar kGrammar = kClauses[kIndex];
+    if constexpr (kOperand == 0) at_ = put_code(at_, kGrammar.code);
+    if constexpr (kOperand < kGrammar.operands.size()) {
+      constexpr char kKind = kGrammar.operands[kOperand];
+      if constexpr (kKind == 'c') {
+        take_claim();
+      } else if (next_ != end_) {
+        take_operand<kKind>(*next_++);
+        if constexpr (kKind != '*') take<kIndex, kOperand + 1>();
+      }
+    }
+  }
+
+  template <char kKind>
+  [[gnu::always_inline]] void take_operand(std::string_view word) {
+    if constexpr (kKind == '*') {
+      take_fields(word);
+    } else if constexpr (kKind == 'b') {
+      at_ = put_bytes(at_, word);
+    } else if constexpr (kKind == 'n') {
+      at_ = put_numeric(at_, word);
+    } else if constexpr (kKind == 'v') {
+      at_ = put_value(at_, word);
+    } else {
+      at_ = put_sequence_word(at_, word);
     }
   }
 
