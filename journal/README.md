@@ -79,6 +79,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | Entry | Question |
 |---|---|
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? **Superseded in part:** Removals that move entries, and the old state hash, are replaced: see [holes and checks](holes-and-checks.md). |
+| [heads-and-bodies.md](heads-and-bodies.md) | Does a table of heads and bodies, with a log that names cells, apply fast enough to replace today's? |
 | [holes-and-checks.md](holes-and-checks.md) | How are removals, patches and the search for damage kept cheap? |
 | [slot-secret.md](slot-secret.md) | How is every choice of keys kept from making one long run of probes, and what does a cursor hold? |
 | [fewer-instructions.md](fewer-instructions.md) | What bounds applying and reading, and what did fewer instructions gain on two processors? |
