@@ -114,5 +114,5 @@ Today's table stays. The three designs are in [experiments/](../experiments/READ
 ## Wrong guesses
 
 - That the slot was the smaller part of a look-up, so that the seal would make cells needless. With the seal and no shadow, the first build was no faster than today's.
-- Counts of instructions, which came out half as high again as estimated. Applying fell from 1,834 to 1,449 a write, under a processor without wide AES.
+- Counts of instructions, which came out half as high again as estimated. With columns and no shadow, applying fell only from 1,834 to 1,449 a write, counted without wide AES.
 - That fetching into the second cache would help as it does in the skeleton. It gained 0.01 on X.
