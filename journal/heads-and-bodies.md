@@ -1,6 +1,7 @@
 # Heads and bodies
 
-**The table of heads and bodies was built whole, and it lost.** Eight replicas carried no more with it than without, where the bar was 1.3 times, and it takes 16% more memory.
+**A table of heads and bodies was built, with cells as hints, and it lost.** Eight replicas carried no more with it than without, where the bar was 1.3 times, and it takes 16% more memory.
+The skeleton's further step, one layout on every node so that followers can trust the log's cells, was not built.
 
 ## The problem
 
