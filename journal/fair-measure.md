@@ -95,4 +95,14 @@ What these leave open:
 
 - **Over a minute, checkpoints are the first limit**, which runs of 3 s could not show. The report gives the longest wait of any voter. It should be the primary's, since the others' tables are empty. Whether the disk or the two background cores are too slow was not found.
 - At 0.99 the replica was over a second behind at p99, though its applier was only half busy. The burst after the primary's wait for a checkpoint is the likely cause.
-- Four client threads fill at about 2.2 million. `trading` has at most eight connections, so five to seven threads would be no better, and eight do not fit beside a live replica. Three million needs cheaper requests, or a replica that replays afterwards.
+- Four client threads filled at about 2.2 million. With [binary requests](binary-requests.md) they should fill at about 3.4. `trading` has at most eight connections, so five to seven threads would be no better, and eight do not fit beside a live replica.
+
+## With the primary's folder in memory
+
+That machine's disk [slows to 550 MB/s](checkpoints.md), which explained the 1.23 million. So `one-primary` ran again with `PRIMARY_DISK=45G DISK_SIZE=4GiB TRIES=0`, and with one of the switch's cores given to a sealer.
+
+**We expected a tmpfs to take checkpoints out of the measure, and it did not.** Floods of 10 s carried 1.43, 0.68 and 0.46 million writes a second, and a log waited for a checkpoint for 40, 75 and 86% of them. Commit `b41821c` carried 1.31, 0.33 and 0.46 on the same layout.
+All are below the 1.91 of the real disk, whose flood waited for 5%. [Every stage](where-the-time-goes.md#on-the-way-to-090) of the new code was at most 60% busy.
+
+The cause was not traced. The report does not say which voter waited, so it may be a stand-in with its smaller disk. The flood may also begin while the load's own checkpoint still runs, and the machine's memory was nearly full.
+The next run should read each voter's `waited_for_checkpoint_us`, and let that checkpoint end first. No rate has yet held for a minute in this group, and the sixth sequencer core, which a closer needs, has not been tried.

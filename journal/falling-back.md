@@ -48,6 +48,9 @@ A batch's keys may lie in the reader's last result, which lasts for two reads. S
 `benchmarks/reads.py` makes a check every 100 µs, and pauses the gateway's node three times and then kills it. These six runs had two cores of a busy machine
 for the whole lab, and a bound of 200 ms. A plain reader was refused 22 to 28% of its checks. With the fall-back, every try refused none in three runs, and 0.003 to 0.013% in the others.
 
+On an idle 32-core EPYC, with the 1 ms bound, it ran once with 100,000 keys and once with a million. A plain reader was refused 47% of 32,000 checks, and with the fall-back none was.
+From their schedule, those took 286 and 203 µs at p99, and at most 4.2 and 0.5 ms.
+
 One thread then makes a round trip for each check. Where those took over 100 µs, checks queued for up to 0.35 s. A gateway at such rates needs batches.
 
 While its node serves, a check through the fall-back took 0.7 to 1.0 µs alone, against 0.5 to 0.8, and 0.19 to 0.37 µs in a batch, against 0.14 to 0.21. It reads the clock once more.

@@ -7,8 +7,29 @@ a pipeline. Each read had its own send and receive, which cost the node 8 µs ag
 with two crossings of JNA and 800 bytes of garbage, and only C++ had batches. The goals were 700,000 remote reads a second from one thread, and local
 checks of 0.4 µs from Java and 1 µs from Python in a batch, and 2 µs from Python alone.
 
-**All times here are from two shared cores of a Xeon whose load was 40 to 95, with the whole lab on the same two.** They vary by a factor of two, so trust
-the instruction counts and the processor times more. `benchmarks/reads.py` has not yet run on quiet cores, nor with a lab that polls.
+## On quiet cores
+
+`benchmarks/reads.py --accounts 100000 1000000 --seconds 0.4` ran **once** for each commit on an idle 32-core EPYC, with a lab that polls and every answer checked. Cells are ns a check of two named fields, with 100,000 / 1 million keys. No read was refused.
+
+| | `b41821c` | `83cdf85` | In a batch | Whole values, in a batch | Goal |
+|---|---|---|---|---|---|
+| Local, C++ (64) | 317 / 401 | 299 / 370 | 85 / 91, and before 102 / 120 | 90 / 110, and before 86 / 114 | |
+| Local, Java (64) | 1,379 / 1,221 | 1,405 / 1,330 | 182 / 200, no garbage | 170 / 230 | 400: met |
+| Local, Python (64) | 1,056 / 1,088 | 1,020 / 1,359 | 638 / 450 | 790 / 504 | 1,000, and 2,000 alone: met |
+| Remote, C++ (1,024) | 50,667 / 40,385 | 48,319 / 53,715 | 446 / 488 | 544 / 647 | 1,430: met |
+| The same, in batches of 64 | | | 1,267 / 1,397 | 1,558 / 1,681 | |
+| The same, in batches of 16 | | | 3,305 / 3,226 | 3,459 / 3,803 | |
+| Remote, Java (1,024) | | | 601 / 583 | 733 / 816 | |
+| Remote, Python (1,024) | 50,504 / 50,301 | 60,851 / 50,714 | 1,937 / 1,441 | | |
+| Remote, C++, 4 threads | 18,757 / 17,979 | 21,817 / 17,807 | | | |
+| 16 threads | 17,204 / 16,109 | 11,126 / 10,981 | | | |
+| 64 threads | 17,547 / 16,925 | 4,027 / 4,353 | | | |
+
+A small batch is bound by its round trip of about 50 µs, and the largest is at the node's roofline, given below. Threads that share the pipeline make 230,000 to 250,000 lone reads a second, so only batches reach 700,000.
+Some lone reads were slower, and one run cannot tell that from noise. The worst was a whole value from Python with a million keys, at 1,715 ns against 1,068.
+
+**All times below are from two shared cores of a Xeon whose load was 40 to 95, with the whole lab on the same two.** They vary by a factor of two, so trust
+the instruction counts and the processor times more.
 
 ## Remote batches
 

@@ -35,4 +35,13 @@ These are milliseconds on three busy cores of a Xeon, with no writes. About 35 m
 Before, four fifths of those 100 mirrors had spilled onto the voters. Now the replica gave them all. Among stand-ins, the old code's spilled mirrors came out empty and failed the check, so that cell has no figure.
 
 The first run of `benchmarks/feed.py starts` on 32 cores gave no figure. It restarted the replica to change its patterns, and was still waiting for that when its 190 s ended, with the old code too. Its standbys are stand-ins, which have no table to send, and we did not trace it further.
-It now asks one replica for the same keys by a prefix that its pattern covers, and by one that it does not. That form has not been run at 30 million keys. Without a group, the figures above say that it will miss its second.
+It now asks one replica for the same keys by a prefix that its pattern covers, and by one that it does not. That form ran once on an idle 32-core EPYC (`83cdf85`), beside 100,000 writes a second. These are milliseconds with 3 million keys.
+
+| What starts | No group | A group |
+|---|---|---|
+| One mirror | 188 | 32 |
+| 100 mirrors | 392 | 244 |
+| A listing | 603 | 0.7 |
+
+**At 30 million keys it again gave no figure, so the goal is not shown.** After the load, `lab wait` gave up on the replica, which was still not serving. Its log was not kept, so the cause is not known, and the restart may not have been the first run's either.
+Without a group, the pass through the table would by these figures miss its second.

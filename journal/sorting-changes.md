@@ -24,21 +24,22 @@ Quiet consumers are still visited every 10 ms. That kept the rules for `WAIT` an
 
 The first index was a radix tree. On a busy Xeon, with 1,000 prefixes that all got writes, a change cost about 400 ns: 215 in the tree, 140 to pack it into a reply, and 50 to decode and copy it. We had expected 40 for the tree.
 Half of the tree's share was `memchr`, which a vector comparison replaced. The rest is five levels of dependent loads and branches, so the tree gave way to a hash table with one probe for each size of prefix.
-The search for a consumer's first change now also starts from the end of its list, and the changes are prefetched. Neither these nor the hash table have been timed against the tree, so their gain is not known.
+The search for a consumer's first change now also starts from the end of its list, and the changes are prefetched. Only the sum of these changes has been timed.
 
 ## Measurements
 
-`benchmarks/feed.py crowd` ran once at 1.5 million writes a second on a quiet 32-core EPYC, with every write checked. Times are milliseconds from the primary's stamp to the consumer, so they include the commit and the syncs, at p50 / p99.
+`benchmarks/feed.py crowd` ran once with each index at 1.5 million writes a second on a quiet 32-core EPYC, with every write checked. Times are milliseconds from the primary's stamp to the consumer, so they include the commit and the syncs, at p50 / p99.
 
-| Consumers | Their share of the writes | Client threads | Radix tree |
-|---|---|---|---|
-| 100 | 1% | 1 | 0.8 / 3.1 |
-| 1,000 | 1% | 1 | 1.1 / 5.1 |
-| 100 | All | 1 | 6.7 / 17 |
-| 1,000 | All | 1 | 116 / 345 |
-| 100 | All | 4 | 1.3 / 4.8 |
-| 1,000 | All | 4 | 8.3 / 18 |
+| Consumers | Their share of the writes | Client threads | Radix tree | Hash table |
+|---|---|---|---|---|
+| 100 | 1% | 1 | 0.8 / 3.1 | 0.7 / 3.1 |
+| 1,000 | 1% | 1 | 1.1 / 5.1 | 0.8 / 2.9 |
+| 100 | All | 1 | 6.7 / 17 | 5.8 / 15 |
+| 1,000 | All | 1 | 116 / 345 | 52 / 119 |
+| 100 | All | 4 | 1.3 / 4.8 | 1.1 / 3.0 |
+| 1,000 | All | 4 | 8.3 / 18 | 5.7 / 14 |
 
+The two did not take turns, and the later run (`83cdf85`) has other changes too. **So 1,000 consumers meet the 5 ms if 1% of the writes are theirs, and miss it if all are.**
 No consumer got `GONE`. The code from before had not finished these six cases after 70 s, where the new code took 29.
 
 On three busy cores of a Xeon, at 150,000 writes a second for 2 s of which 1% were the consumers', the old code and the hash table ran once each:

@@ -139,6 +139,49 @@ At the six nodes' top rate, writes waited for the pace for 59 to 68% of the time
    In the two slowest spells, hosts withheld about a core from each of two machines near the tree's root, against a third of a core at most in the calm. So I think that the network began each fall. I cannot say how much of the depth is the controller's.
 6. **On one machine, a large table refuses reads at its top rate,** and its checkpoints can halve the rate of writes. The slowest 1% of writes showed on a follower after up to 1.8 s. I think that this is the lone plain replica, which cannot set the pace by itself, but I did not look at each node.
 
+## On the way to 0.9.0
+
+The [wide cipher](wide-cipher.md), [sealers](sealing-threads.md), [lighter first sequencer](first-sequencer-thread.md), [binary requests](binary-requests.md) and [faster checkpoints](checkpoints.md) were timed together: `b41821c` against `83cdf85`, in turns, on a 32-core EPYC whose host withheld at most 0.16%.
+Both were flooded with `trading` writes, and no answer was wrong. A cell lists three runs, each as ns a write and the busy share in %. A stage that is far from full shows more than its true cost.
+
+**Eight real replicas** had default settings, a million keys and disks in memory, for 5 s. The median gained 15%.
+
+| | Before | After | Floor, ns |
+|---|---|---|---|
+| Million writes a second | 1.32, 1.13, 1.20 | **1.38, 1.36, 1.53** | |
+| Reads refused, % | 0.039, 0.013, 0.096 | 0.100, 0.042, 0.043 | |
+| Client threads together | 1,842 (61), 2,040 (58), 2,044 (61) | 1,555 (54), 1,452 (49), 1,383 (53) | 280, a skeleton with no kernel |
+| The one sequencer | 584 (77), 860 (97), 759 (91) | 518 (72), 642 (87), 539 (83) | 65, evaluating alone |
+| Primary's node | 586 (78), 634 (72), 717 (86) | 602 (83), 575 (78), 439 (67) | 50 to copy and sum, and 100 to send |
+| Busiest standby | 725 (96), 877 (99), 735 (88) | **642 (89), 700 (95), 596 (91)** | 200, a bare follower |
+| Busiest plain replica | 506 (67), 618 (70), 615 (74) | 509 (70), 562 (76), 571 (88) | The same |
+| Taking frames in, within those | 130, 177, 166 | 88, 107, 85 | |
+| Log | 193 (26), 222 (25), 206 (25) | 186 (26), 188 (26), 171 (26) | |
+| Waited for the table / for the replicas, % | 50 / 48, 91 / 9, 78 / 20 | 49 / 49, 67 / 32, 52 / 46 | |
+
+The standby's one thread is now the limit in every run, at three times the floor, and the sequencer is close behind.
+
+**One primary among stand-ins** had 30 million keys and its folder on a tmpfs, for 10 s. It had five sequencers, so the closer did not run. **Checkpoints set these rates, so they show no gain or loss of the other changes.**
+
+| | Before | After | Floor, ns |
+|---|---|---|---|
+| Million writes a second | 1.31, 0.33, 0.46 | 1.43, 0.68, 0.46 | |
+| A log waited for a checkpoint, % | 0, 89, 96 | **40, 75, 86** | |
+| Reads refused, % | 0.060, 0.064, 0.025 | 0, 0.020, 0.478 | |
+| The average follower would refuse, % | 0.022, 0.016, 0.040 | 0.240, 0.042, 0.215 | |
+| Four client threads together | 1,430 (47), 1,828 (15), 1,693 (20) | 1,179 (42), 1,349 (23), 1,314 (15) | 280 |
+| First sequencer | 450 (59), 470 (15), 488 (23) | 333 (48), 402 (28), 344 (16) | 65 |
+| Primary's node | 488 (64), 808 (26), 758 (35) | 392 (56), 550 (38), 618 (28) | 50 |
+| Sealer | | 129 (18), 174 (12), 98 (4) | |
+| Sender | Not reported | 160 (23), 158 (11), 180 (8) | 100 to 125 |
+| Stand-in standby | 395 (52), 706 (23), 582 (27) | 306 (44), 409 (28), 467 (21) | |
+| The replica's busiest applier | 269 (35), 281 (9), 281 (13) | 234 (33), 202 (14), 244 (11) | |
+| Log | 760 (100), 237 (8), 151 (7) | 339 (48), 219 (15), 144 (7) | |
+| Busiest thread of the switch | 545 (72), 895 (29), 801 (37) | 418 (60), 571 (39), 665 (30) | |
+
+The one run with no such wait was held by a log's thread, whose syncs took 7.5 ms. The new code's followers refused more in two runs of three, and I did not find why.
+With nothing else in its way, the first sequencer would stop at 2.5 to 3.0 million. That is an estimate, and no run has shown it. [The fair measure](fair-measure.md#with-the-primarys-folder-in-memory) says what to try next.
+
 ## What these machines could not show
 
 They say nothing of a 50 µs lag, the 1 ms bound, or 1.5 million writes a second, which need 300 MB/s. Their hosts withheld a quarter of a core from the average replica, and the tunnels ran on the same cores.
