@@ -11,6 +11,7 @@ import random
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -168,7 +169,11 @@ def test_a_restore_makes_no_reader_mix_two_books(lab, writer, gateways, tmp_path
     readers, clients = gateways("fallback", 300), gateways("remote")
     for call in (readers | clients).values():
         eventually(lambda: values(call("fields", ("k:1", lost))) == ["5 0"])
+    origin = Path(f"{lab.node(5)['table']}.origin")
+    old = origin.read_text()
     restore(lab, tmp_path / "backup", tmp_path / "aside")
+    # The node writes that a moment after it serves. Until then, its readers fall back to nobody.
+    eventually(lambda: origin.exists() and origin.read_text() != old)
     for call in clients.values():
         assert call("fields", "k:1", "k:2") == ["unreachable"] * 2
     for fault in ("resume", "pause"):
