@@ -39,5 +39,5 @@ These are from one virtual machine whose host withheld 15 to 40% of its time, so
 
 ## What is left
 
-The aim is not met. With a warm cache, the plain unit tests and the main labs took 20 minutes, before the sanitizers' tests had begun. No whole run has been timed on quiet cores.
-The next steps are to split the simulator's longest runs, to lint only what has changed, and to run the sanitizers' tests beside the labs. With an empty cache, three whole builds come on top.
+The aim is not met. With a partly warm cache, all but the last jobs took 20 minutes. Those are the sanitizers' unit tests and labs, the power cuts and the demo, and the thread sanitizer's `disk_test` alone takes about ten more.
+The next steps are to split that test, to make the lint cheaper than its 170 processor minutes, and to run the sanitizers' tests beside the labs. With an empty cache, three whole builds come on top.

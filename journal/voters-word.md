@@ -89,4 +89,4 @@ A cell of times gives the range of the runs' medians in ms, and then the worst t
 The other runs of the last row, and all of the older commit's, met their time limit. **The goal of 95 tries in 100 is missed.** The refusals that were traced after a freeze were of single replicas, at other moments than the fault's, and as long as those between the tries. A cut is [K1611](bugs/K1611-last-frames-of-a-lost-primary.md).
 
 **64 replicas on those cores got worse.** At 0.2 million writes a second they saturate the machine, and every try refused reads with either commit. Between the tries, the older one refused 0.2 to 1.1% of reads, and the later one 6.2 to 7.4%.
-That was not traced. The likely cause is that a late switch looks like a silent primary, and the inquiries then make it later. So a node now saves up 128 inquiries, and earns one in 10 ms. That limit has run only in the simulator.
+That was not traced. The likely cause is that a late switch looks like a silent primary, and the inquiries then make it later. So a node now saves up 128 inquiries, and earns one in 10 ms. With that limit they refuse 0.1 to 2.3% with no fault, which is [still worse than before](bugs/K1560-more-refusals-on-saturated-cores.md).

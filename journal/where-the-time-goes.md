@@ -180,7 +180,25 @@ The standby's one thread is now the limit in every run, at three times the floor
 | Busiest thread of the switch | 545 (72), 895 (29), 801 (37) | 418 (60), 571 (39), 665 (30) | |
 
 The one run with no such wait was held by a log's thread, whose syncs took 7.5 ms. The new code's followers refused more in two runs of three, and I did not find why.
-With nothing else in its way, the first sequencer would stop at 2.5 to 3.0 million. That is an estimate, and no run has shown it. [The fair measure](fair-measure.md#with-the-primarys-folder-in-memory) says what to try next.
+
+**With the primary's checkpoints out of the way,** `b41821c` and `0de6c41` ran in turns on that layout. The last column has a tenth of the keys, and five checkpoints in each run, for which no log reported a wait.
+
+| | 30 million keys, before | After | 3 million keys, after |
+|---|---|---|---|
+| Million writes a second | 1.62, 1.85, 2.30 | **1.51, 2.41, 2.48** | **2.67, 2.79, 2.64** |
+| The average follower would refuse, % | 0.09, 0.08, 0.29 | 0.39, 0.12, 0.28 | 0.29, 1.03, 0.47 |
+| Four client threads together | 1,504 (61), 1,398 (64), 1,328 (76) | 1,183 (44), 1,233 (74), 1,298 (80) | 1,277 (85), 1,117 (78), 1,079 (71) |
+| First sequencer | 422 (68), 386 (71), 372 (86) | 329 (50), 321 (77), 374 (93) | 313 (84), 327 (91), 341 (90) |
+| Primary's node | 403 (65), 401 (74), 352 (81) | 378 (57), 301 (72), 313 (78) | 297 (79), 294 (82), 280 (74) |
+| Sender | Not reported | 161 (24), 178 (43), 178 (44) | 170 (46), 167 (47), 144 (38) |
+| Stand-in standby | 349 (56), 334 (62), 322 (74) | 331 (50), 270 (65), 249 (62) | 260 (70), 240 (67), 275 (73) |
+| Log | 615 (100), 518 (96), 355 (82) | 663 (100), 299 (72), 223 (55) | 228 (61), 203 (56), 198 (52) |
+| Busiest thread of the switch | 474 (77), 418 (77), 382 (88) | 434 (65), 353 (85), 390 (97) | 362 (97), 348 (97), 360 (95) |
+
+The log's thread held three of the six large runs, probably because a tmpfs must be given fresh memory. So they show only a small gain, or none. **Three million is not reached.**
+The next limits are the lab's switch, of whose three threads one feeds two standbys, then the first sequencer, and then the node's thread and the client threads.
+
+[The fair measure](fair-measure.md#with-the-primarys-folder-in-memory) says what to try next.
 
 ## What these machines could not show
 
