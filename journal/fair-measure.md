@@ -105,4 +105,4 @@ That machine's disk [slows to 550 MB/s](checkpoints.md), which explained the 1.2
 All are below the 1.91 of the real disk, whose flood waited for 5%. [Every stage](where-the-time-goes.md#on-the-way-to-090) of the new code was at most 60% busy.
 
 The cause was not traced. The report does not say which voter waited, so it may be a stand-in with its smaller disk. The flood may also begin while the load's own checkpoint still runs, and the machine's memory was nearly full.
-With no checkpoint on the primary, no voter reported a wait, and [the floods carried 1.5 to 2.5 million](where-the-time-goes.md#on-the-way-to-090). So it is the primary that waits. One more suspect is that 45 GB is less than the four tables that a folder may take, and a voter with little room slows its log through the whole scan. No rate has yet held for a minute in this group, and the sixth sequencer core, which a closer needs, has not been tried.
+With no checkpoint on the primary, no voter reported a wait, and [the floods carried 1.5 to 2.5 million](where-the-time-goes.md#on-the-way-to-090). So it is probably the primary that waits. One more suspect is that 45 GB is less than the four tables that a folder may take, and a voter with little room slows its log through the whole scan. No rate has yet held for a minute in this group, and the sixth sequencer core, which a closer needs, has not been tried.
