@@ -34,3 +34,5 @@ None.
 ## Tries and wrong guesses
 
 Before inquiries were rationed, such a lab refused 6.2 to 7.4% between its faults.
+
+The commit just before the voters' word, `dbcb5fb`, ran against `d0b9ab7` on a host that withheld up to 2.3%. In nine runs each they refused 0.2 to 7.5% and 0.1 to 6.6%, so that noise hid any difference.
