@@ -1,14 +1,15 @@
 # The first layers are the client and all that it uses. The server and the libraries share their objects.
 set(TIDECAST_LIBRARY_LAYERS src/base src/state/layouts src/state/table src/state/groups clients/cpp/client)
 
-# tidecast_layer(NAME [USES layer...] [LIBS library...] [TEST_PARTS count])
+# tidecast_layer(NAME [USES layer...] [LIBS library...] [LEGACY file...] [TEST_PARTS count])
 #
 # Builds the current folder as the library tidecast_NAME, its *_test.cpp files as NAME_test, and its
 # benchmark/main.cpp as NAME_benchmark. Long tests run side by side, as NAME_part_1 and so on.
 # A layer sees only the headers of the layers that it USES, which must already be defined, so
-# dependencies run one way.
+# dependencies run one way. A layer that opens stored data names its readers in src/legacy, and no other
+# layer sees that folder.
 function(tidecast_layer name)
-  cmake_parse_arguments(ARG "" "TEST_PARTS" "USES;LIBS" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_PARTS" "USES;LIBS;LEGACY" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
@@ -23,6 +24,12 @@ function(tidecast_layer name)
   set_property(GLOBAL APPEND PROPERTY TIDECAST_LAYERS tidecast_${name})
   target_include_directories(tidecast_${name} PUBLIC ${headers} ${root}/include)
   target_link_libraries(tidecast_${name} PUBLIC ${ARG_LIBS})
+  foreach(file ${ARG_LEGACY})
+    file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/layers/legacy)
+    file(CREATE_LINK ${root}/src/legacy ${PROJECT_BINARY_DIR}/layers/legacy/legacy SYMBOLIC)
+    target_include_directories(tidecast_${name} PRIVATE ${PROJECT_BINARY_DIR}/layers/legacy)
+    target_sources(tidecast_${name} PRIVATE ${root}/src/legacy/${file})
+  endforeach()
   foreach(used ${ARG_USES})
     if(NOT TARGET tidecast_${used})
       message(FATAL_ERROR "Layer ${name} uses ${used}, which does not come before it")

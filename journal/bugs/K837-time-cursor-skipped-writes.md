@@ -24,11 +24,13 @@ No file of 0.7.0 has the latest time. A point that is migrated from such a file 
 **No wait can end that state.** Take two histories that differ only in the stamp of one trimmed write. All their files are equal, and that stamp may be later than any time that is asked for. So the bound must come from outside, and the operator gives it as `storage.older_writes_by`.
 The first write without a mark tells every node and every later snapshot.
 
+Release 0.9.0 dropped that setting. A search asks for the writes that were made after a moment, and one from before the upgrade was not, whatever its stamp says. So the first record of a later release now vouches for them all.
+
 ## Test
 
 `test_a_log_that_begins_after_the_step_skips_no_write_by_time` and `TimeSearch.APartOfALogFindsTheSameWriteOrNone`.
 
-For the upgrade, `TimeSearch.AnUpgradeWithinAStepHidesNoWrite`, and the two tests of `test_date_steps.py` that open the files of 0.7.0.
+For the upgrade, `TimeSearch.AfterAnUpgradeWithinAStepOnlyALaterRecordVouchesForTheOlderWrites`, and the two tests of `test_date_steps.py` that open the files of 0.7.0.
 
 ## Cost
 

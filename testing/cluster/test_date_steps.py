@@ -89,7 +89,7 @@ def test_a_log_that_begins_after_the_step_skips_no_write_by_time(stepped):
     assert "late" in printed.stdout
 
 
-def test_data_of_0_7_0_is_searched_by_time_only_once_its_latest_time_is_known(lab, tmp_path):
+def test_data_of_0_7_0_is_searched_by_time_from_the_upgrade_on(lab, tmp_path):
     def search():
         """The second of two new writes, and what a replica gives for a time between them."""
         lab.converge(eventually(lambda: lab.client().call("PUT", "other", 1)))
@@ -104,16 +104,12 @@ def test_data_of_0_7_0_is_searched_by_time_only_once_its_latest_time_is_known(la
     for folder in folders:
         shutil.copytree(tmp_path / "folder", folder)
     start_voters(lab, folders)
-    assert search()[1] == "GONE"
-    assert "set storage.older_writes_by" in lab.log(lab.primary())
-
-    lab.run("stop", "voters")
-    lab.run("start", "voters", f"--set=storage.older_writes_by='{text(datetime.now(timezone.utc))}'")
     wanted, given = search()
     assert given == f"[{wanted}]"
+    assert eventually(lambda: numbers_given(lab.client(5), ("CHANGES", "@1000000"))) == "GONE"
 
 
-def test_a_backup_with_writes_of_0_7_0_serves_a_time_only_beside_a_log_from_write_1(lab, tmp_path):
+def test_a_backup_with_writes_of_0_7_0_serves_a_time(lab, tmp_path):
     def by_time(backup, log):
         """The last write but one of that log, and the words of two commands that name its time."""
         lines = changes("--log", log, "--backup", backup, "--uncommitted")
@@ -138,8 +134,8 @@ def test_a_backup_with_writes_of_0_7_0_serves_a_time_only_beside_a_log_from_writ
     lab.client().call("PUT", "k", "last")
     lab.run("stop", "all")
     number, restore, listing = by_time(tmp_path / "later", folders[primary])
-    assert f"give --until {number} " in refusal(*restore)
-    assert "give --from" in refusal("changes", *listing)
+    assert f"up to {number}." in tidecast(*restore).stdout
+    assert changes(*listing)[-1]["seq"] == number
 
 
 @NEEDS_ROOT

@@ -1,1 +1,1 @@
-tidecast_layer(disk USES frame writes wal snapshot)
+tidecast_layer(disk USES frame writes wal snapshot LEGACY folders.cpp)

@@ -1,5 +1,6 @@
 #include "disk/checkpoint_file.hpp"
 
+#include "legacy/folders.hpp"
 #include "wal/cut_check.hpp"
 
 namespace tidecast::disk {
@@ -97,7 +98,7 @@ void write_checkpoint_label(wal::File& file, const CheckpointLabel& label) {
 }
 
 std::uint64_t checkpoint_stream_offset(const wal::File& file) {
-  return wal::version_of(file) <= 6 ? wal::kBlock : kCheckpointLabelBytes;
+  return legacy::has_short_label(file) ? wal::kBlock : kCheckpointLabelBytes;
 }
 
 CheckpointLabel read_checkpoint_label(const wal::File& file) {
@@ -109,10 +110,8 @@ CheckpointLabel read_checkpoint_label(const wal::File& file) {
     if (!sequel) throw wal::Damage(file.path(), "its second block is not valid");
     append(*stored, *sequel);
   }
-  stored->resize(sizeof(CheckpointLabel));
-  const auto label = load<CheckpointLabel>(
-      log::migrate_point(*stored, offsetof(CheckpointLabel, end), log::point_bytes(wal::version_of(file)))
-          .data());
+  const auto label =
+      offset > wal::kBlock ? load<CheckpointLabel>(stored->data()) : legacy::widen_label(file, *stored);
   const std::uint64_t size = offset + wal::whole_blocks(label.stream_bytes);
   if (file.size() != size)
     throw wal::Damage(file.path(), fmt::format("it has {} bytes, not {}", file.size(), size));

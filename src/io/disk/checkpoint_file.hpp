@@ -28,7 +28,7 @@ struct CheckpointLabel {
   std::uint64_t omitted_numbers = 0;
   // What the lower segments hold of the history that leads to `end`. Some may have been trimmed since.
   wal::RetainedParts retained{};
-  std::uint64_t installs = 0;  // Of snapshots, since the folder was last made. Zero before version 6.
+  std::uint64_t installs = 0;  // Of snapshots, since the folder was last made.
 
   LogOrigin origin() const { return {first_segment, installs}; }
 

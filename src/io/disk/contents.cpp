@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/say.hpp"
-#include "disk/legacy_folders.hpp"
 #include "disk/log_reader.hpp"
+#include "legacy/folders.hpp"
 #include "wal/last_batch.hpp"
 
 namespace tidecast::disk {
@@ -14,13 +14,14 @@ PromiseFile read_promise(const Folder& folder) {
   folder.expect_no_restore();
   if (!folder.is_used()) fail("{} holds no voter's data", folder.path().string());
   if (folder.holds(folder.promise())) return {folder.promise(), wal::File::Mode::read};
-  if (auto draft = find_old_draft(folder)) return std::move(*draft);
+  if (auto draft = legacy::find_draft(folder)) return std::move(*draft);
   throw wal::Damage(folder.promise(), "it is missing");
 }
 
 // The number before which the checkpoint's log ends.
 std::uint64_t end_number(const Folder& folder, const Manifest& manifest, const CheckpointLabel& checkpoint) {
-  if (manifest.folder_id == 0) return find_old_remake(folder, checkpoint.first_segment).value_or(UINT64_MAX);
+  if (manifest.folder_id == 0)
+    return legacy::find_remake(folder, checkpoint.first_segment).value_or(UINT64_MAX);
   return manifest.is_remaking(checkpoint.first_segment) ? manifest.remade_from : UINT64_MAX;
 }
 
@@ -83,7 +84,7 @@ wal::Damage Contents::damaged_end(const Folder& folder) const {
 }
 
 void Contents::expect_sure_end(const Folder& folder) const {
-  if (manifest.folder_id == 0) expect_old_spare(folder, log, promise);
+  if (manifest.folder_id == 0) legacy::expect_spare(folder, log, promise);
   // A voter makes that file before it saves its number.
   const wal::Entry note = folder.directory() / wal::kLastBatchFile;
   if (log.torn && promise.voter && !folder.holds(note))
@@ -119,7 +120,7 @@ void Contents::tell_of_old_damage() const {
 
 void Contents::expect_newest_segment(const Folder& folder) const {
   wal::LogEnd expected = manifest.is_remaking(checkpoint.first_segment) ? manifest.old_log : manifest.log;
-  if (manifest.folder_id == 0) expected = guess_old_end(folder, log);
+  if (manifest.folder_id == 0) expected = legacy::guess_end(folder, log);
   if (expected.segment < checkpoint.first_segment) return;
   const wal::LogEnd found = catalog.end();
   const wal::Entry file = wal::segment_path(folder.directory(), expected.segment);

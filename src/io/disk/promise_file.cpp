@@ -3,30 +3,31 @@
 #include <algorithm>
 
 #include "base/random.hpp"
-#include "disk/legacy_promise.hpp"
 #include "disk/misfit_note.hpp"
+#include "legacy/folders.hpp"
 
 namespace tidecast::disk {
 namespace {
 
+// Zero is the safe value of each field, since a file may end before it.
 struct Fields {
   std::uint64_t saves = 0;
   Epoch epoch;
   Incarnation voted_for;
   std::uint64_t founded = 0;
-  ClusterId cluster;  // Version 1 has zeros from here on.
+  ClusterId cluster;
   std::uint64_t is_member = 0;
-  SlotSecret secret;                                   // Zero before version 3.
-  Manifest manifest;                                   // Zero before version 4.
-  std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
-  Tenures held{}, newest{};                            // Zero before version 5.
-  Position restore_at;                                 // Zero before version 6.
-  std::uint64_t first_segment = 0;                     // Likewise.
-  std::uint64_t voter_plus_one = 0;                    // Likewise, and until a node has saved it.
-  std::uint64_t installs = 0;                          // Zero before version 6.
-  ClusterId origin;                                    // Zero before version 6.
-  std::array<std::int64_t, kVoters> retired_ns_ago{};  // Likewise.
-  std::uint64_t has_not_run_empty = 0;                 // Likewise, since an older folder may have.
+  SlotSecret secret;
+  Manifest manifest;
+  std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // A bit for each node.
+  Tenures held{}, newest{};
+  Position restore_at;
+  std::uint64_t first_segment = 0;
+  std::uint64_t voter_plus_one = 0;  // Zero until a node has saved it.
+  std::uint64_t installs = 0;
+  ClusterId origin;
+  std::array<std::int64_t, kVoters> retired_ns_ago{};
+  std::uint64_t has_not_run_empty = 0;  // Zero says that it may have.
 };
 
 constexpr std::uint64_t slot_of(std::uint64_t saves) { return wal::kBlock + saves % 2 * wal::kSlotBytes; }

@@ -10,7 +10,7 @@ constexpr std::string_view kPromiseMagic = "TIDEVOTE";
 
 // What a folder should hold, so that a start does not take a part of it for the whole.
 struct Manifest {
-  std::uint64_t folder_id = 0;  // Random, and kept when the folder is made again. Zero before version 4.
+  std::uint64_t folder_id = 0;  // Random, and kept when the folder is made again. Zero if it has no manifest.
   wal::LogEnd log;              // Saved before anything in that segment is confirmed.
   // If the folder has been made again: the first segment of the new log, and where the old one ended. The old
   // log stands until a checkpoint names the new one.

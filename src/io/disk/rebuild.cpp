@@ -65,7 +65,8 @@ OpeningRecord make_seed_opening(const log::Point& end, const Seen& seen) {
   OpeningRecord opening = make_opening(end, {}, end.sequence, seen, false);
   opening.header.count = 0;
   const std::int64_t stamp = end.numbered_unix_ns;
-  opening.header.unix_ns = log::is_lagging(stamp) ? stamp : log::stamp_after(end.latest_possible_ns(), stamp);
+  const std::int64_t latest_ns = end.lacks_older_times ? INT64_MAX : end.latest_unix_ns;
+  opening.header.unix_ns = log::is_lagging(stamp) ? stamp : log::stamp_after(latest_ns, stamp);
   return opening;
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "disk/log_reader.hpp"
+#include "legacy/snapshots.hpp"
 #include "snapshot/snapshot.hpp"
 
 namespace tidecast::disk {
@@ -76,8 +77,8 @@ SnapshotFile::SnapshotFile(const fs::path& path) : path_(path), ahead_(snapshot_
   };
   const snapshot::Preamble preamble = blaming_file([&] { return snapshot::read_preamble(source_); });
   capacity_ = preamble.capacity;
-  version_ = preamble.version;
-  has_trailer_ = read_magic(path) == kBackupMagic && preamble.version >= 2;
+  do_checksums_prove_it_ = legacy::checksums_prove_the_state(preamble.version);
+  has_trailer_ = read_magic(path) == kBackupMagic && legacy::backup_has_trailer(preamble.version);
 }
 
 log::Point SnapshotFile::load(table::Table& table, wal::Catalog* log) {

@@ -9,7 +9,7 @@ namespace tidecast::disk {
 
 constexpr std::string_view kBackupMagic = "TIDESNAP";
 
-// Follows a backup's snapshot from version 2 on, once its last write is acknowledged. It names the cluster.
+// Follows a backup's snapshot, once its last write is acknowledged. It names the cluster.
 struct BackupTrailer {
   ClusterId cluster;
   std::uint64_t checksum = wal::checksum(bytes_of(cluster));
@@ -47,10 +47,9 @@ class SnapshotFile {
   log::Point load(table::Table& table, wal::Catalog* log);
   // Checks every checksum, without the memory for a table.
   snapshot::End check();
-  // Whether that shows that it loads. Before version 4, a node could save a table that was damaged,
-  // and no other node has vouched for a last known state.
-  bool is_proven_by_checksums() const { return version_ >= 4 && !last_proven_; }
-  // After one of those two. Zero for a checkpoint, and for a backup of format 1.
+  // Whether that shows that it loads. No other node has vouched for a last known state.
+  bool is_proven_by_checksums() const { return do_checksums_prove_it_ && !last_proven_; }
+  // After one of those two. Zero for a checkpoint, and for a backup with no trailer.
   ClusterId cluster() const { return cluster_; }
   // After one of those two. Empty unless it is a backup of a last known state.
   std::optional<Sequence> last_proven() const { return last_proven_; }
@@ -66,7 +65,7 @@ class SnapshotFile {
   Bytes chunk_;
   Source source_;
   std::uint64_t capacity_ = 0;
-  std::uint32_t version_ = 0;
+  bool do_checksums_prove_it_ = false;
   bool has_trailer_ = false;
   ClusterId cluster_;
   std::optional<Sequence> last_proven_;

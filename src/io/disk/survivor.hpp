@@ -18,7 +18,7 @@ struct Survivor {
   log::Site site;                // At the end of its log.
   // False if `restore` or a founding filled it, so that it says nothing of what its voter held before.
   bool has_voters_log = false;
-  std::uint64_t folder_id = 0;  // A copy has the same. Zero before version 4.
+  std::uint64_t folder_id = 0;  // A copy has the same. Zero if it has no manifest.
   std::optional<NodeId> voter;  // That it last served as, if it says.
   log::History history;
 

@@ -1,1 +1,1 @@
-tidecast_layer(wal USES log)
+tidecast_layer(wal USES log LEGACY batches.cpp)

@@ -5,7 +5,6 @@
 namespace tidecast::wal {
 namespace {
 
-// Later versions add fields that are zero in earlier ones, and kinds of records and changes.
 constexpr std::uint32_t kVersion = 7;
 constexpr std::size_t kVersionAt = 8;
 constexpr std::size_t kFieldsAt = 16;

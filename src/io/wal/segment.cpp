@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "wal/legacy_batch.hpp"
+#include "legacy/batches.hpp"
 #include "wal/parity.hpp"
 
 namespace tidecast::wal {

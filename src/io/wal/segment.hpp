@@ -17,12 +17,12 @@ struct SegmentLabel {
   // Random, and repeated by each batch, so that neither an earlier use of the file nor a user's value can
   // pass for a batch.
   std::uint64_t salt = 0;
-  std::uint64_t grown_size = 0;  // The one other size that the file may have. Zero before version 5.
-  // One from version 7 on. Then each later sector of the file is zeros or has a stamp, if only an old one.
+  std::uint64_t grown_size = 0;  // The one other size that the file may have.
+  // One in a new segment. Then each later sector of the file is zeros or has a stamp, if only an old one.
   std::uint64_t is_stamped = 0;
 };
 
-// The first two are those of versions 1 to 5, and of version 6.
+// The first two are only read, by legacy/batches.hpp.
 enum class BatchForm : std::uint32_t { plain, with_parity, stamped };
 
 struct BatchHeader {
@@ -32,7 +32,7 @@ struct BatchHeader {
   Sequence previous;            // Of its first record.
   std::uint32_t size : 24 = 0;  // Of its records. Zero in the batch that marks a truncation.
   BatchForm form : 8 = BatchForm::plain;
-  // The bytes of the file just before it that share its sync. Zero before version 5.
+  // The bytes of the file just before it that share its sync.
   std::uint32_t unsynced = 0;
   std::uint32_t legacy_checksum = 0;  // Of the records, if they have no stamps.
   std::uint32_t header_checksum = 0;

@@ -25,7 +25,7 @@ struct Resumed {
   Spare segment;  // Its batches end at `written`.
   std::uint64_t first_size = 0;
 };
-// Empty if that segment is of an earlier version, has lost its room, or holds any part of a torn batch, which
+// Empty if that segment has no stamps, has lost its room, or holds any part of a torn batch, which
 // a later one could be mistaken for.
 std::optional<Resumed> resume(const Directory& folder, const Survey& log);
 

@@ -76,19 +76,4 @@ void Point::advance(const Record& record) {
   epoch = header.epoch;
 }
 
-Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size) {
-  Buffer migrated(stored.begin(), stored.end());
-  const auto at = static_cast<std::ptrdiff_t>(std::min(offset + size, stored.size()));
-  migrated.insert(migrated.begin() + at, sizeof(Point) - size, std::byte{});
-  if (size < point_bytes(6) && offset + sizeof(Point) <= migrated.size()) {
-    auto point = load<Point>(&migrated[offset]);
-    point.lacks_older_times = point.sequence > Sequence{};
-    point.latest_unix_ns = point.numbered_unix_ns;
-    if (point.site.kept > Sequence{})
-      point.calendar.pass(point.sequence, point.site.skipped, WallTime(Duration(point.numbered_unix_ns)));
-    store_at(&migrated[offset], point);
-  }
-  return migrated;
-}
-
 }  // namespace tidecast::log

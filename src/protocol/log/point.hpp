@@ -22,8 +22,8 @@ struct Stretch {
   EpochStart start, next;
 };
 
-// An opening's tag is random, but for naming the voter that wrote it. That of a restore, or from before
-// version 4, names any voter. None of them can have writes in doubt from before such an opening.
+// An opening's tag is random, but for naming the voter that wrote it. That of a restore names any voter.
+// None of them can have writes in doubt from before such an opening.
 constexpr std::uint64_t tag_for(NodeId primary, std::uint64_t random) {
   return random / 8 / kVoters * kVoters + primary;
 }
@@ -79,32 +79,18 @@ struct Point {
   std::int64_t numbered_unix_ns = 0;  // The time of the last record that uses a number.
   std::int64_t latest_unix_ns = 0;    // The latest of any write, since clocks can go back.
   Calendar calendar;
-  // 1 if `latest_unix_ns` leaves out writes from before version 6, whose snapshots kept no such time.
+  // 1 if `latest_unix_ns` leaves out some writes. They count as older than the next that vouches for them.
   std::uint64_t lacks_older_times = 0;
-  // The last epoch whose opening seated other incarnations, as an election by all five does. Zeros if there
-  // has been none since a snapshot from before version 6.
+  // The last epoch whose opening seated other incarnations, as an election by all five does. Zeros if none
+  // is known.
   EpochStart cold_start;
-  Eras eras;  // Those that ended before version 7 may be missing. No witness is of one.
+  Eras eras;  // Those that no witness can be of may be missing.
 
-  // No write so far is stamped later than this. `older_ns` is such a bound for those that are left out.
-  std::int64_t latest_possible_ns(std::int64_t older_ns = INT64_MAX) const {
-    return lacks_older_times ? std::max(latest_unix_ns, older_ns) : latest_unix_ns;
-  }
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);
 };
 
 // Raises the bound, if that record is a promotion's.
 void note_promotion(Calendar& calendar, const Record& record);
-
-// A point ends before `capacity` in format version 1, `reigns` up to version 3, `site` in version 4,
-// `latest_unix_ns` in version 5, and `eras` in version 6.
-constexpr std::size_t point_bytes(std::uint32_t version) {
-  if (version <= 3) return version == 1 ? offsetof(Point, capacity) : offsetof(Point, reigns);
-  if (version <= 5) return version == 4 ? offsetof(Point, site) : offsetof(Point, latest_unix_ns);
-  return version == 6 ? offsetof(Point, eras) : sizeof(Point);
-}
-// Stored bytes whose point at `offset` has only `size` bytes, as they would be now.
-Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size);
 
 }  // namespace tidecast::log

@@ -122,25 +122,21 @@ TEST_F(TimeSearch, APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone) {
   EXPECT_EQ(find_without(0, 600, 2200), std::nullopt);
 }
 
-TEST_F(TimeSearch, AnUpgradeWithinAStepHidesNoWrite) {
+TEST_F(TimeSearch, AfterAnUpgradeWithinAStepOnlyALaterRecordVouchesForTheOlderWrites) {
   constexpr std::size_t kOlder = 600;
-  for (const std::int64_t older_ns : {INT64_MAX, std::int64_t{2'500'000}}) {
-    log.clear();
-    fill([stamper = Stamper()](std::int64_t unix_us) mutable { return stamper.stamp(unix_us); });
-    for (RecordHeader& header : log) header.previous_epoch = header.epoch;
-    const Point stored{.sequence = {kOlder}, .epoch = {1}, .numbered_unix_ns = log[kOlder - 1].unix_ns};
-    auto end = load<Point>(migrate_point(bytes_of(stored).first(point_bytes(5)), 0, point_bytes(5)).data());
-    for (RecordHeader& header : std::span(log).subspan(kOlder)) {
-      header.unix_ns = stamp_after(end.latest_possible_ns(older_ns), header.unix_ns);
-      seal(std::as_writable_bytes(std::span(&header, 1)));
-      end.advance({header, {}});
-    }
-    const bool is_told = older_ns != INT64_MAX;
-    EXPECT_EQ(find_without(0, 0, 2200), Sequence{200});
-    EXPECT_EQ(find_without(0, kOlder, 2200), std::nullopt);
-    EXPECT_EQ(find_without(0, kOlder, 2800), is_told ? std::optional(Sequence{2300}) : std::nullopt);
-    EXPECT_EQ(end.latest_possible_ns(), is_told ? log.back().unix_ns : INT64_MAX);
+  fill([stamper = Stamper()](std::int64_t unix_us) mutable { return stamper.stamp(unix_us); });
+  for (RecordHeader& header : log) header.previous_epoch = header.epoch;
+  Point end{
+      .sequence = {kOlder}, .epoch = {1}, .latest_unix_ns = log[kOlder - 1].unix_ns, .lacks_older_times = 1};
+  for (RecordHeader& header : std::span(log).subspan(kOlder)) {
+    header.unix_ns = stamp_after(end.latest_unix_ns, header.unix_ns);
+    seal(std::as_writable_bytes(std::span(&header, 1)));
+    end.advance({header, {}});
   }
+  EXPECT_EQ(find_without(0, 0, 2200), Sequence{200});
+  EXPECT_EQ(find_without(0, kOlder, log[kOlder].unix_ns / 1000), std::nullopt);
+  EXPECT_EQ(find_without(0, kOlder, 2800), Sequence{2300});
+  EXPECT_FALSE(end.lacks_older_times);
 }
 
 TEST_F(TimeSearch, FindsItOnceTheStretchesHaveRunOut) {

@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "base/units.hpp"
-#include "config/moment.hpp"
 
 namespace tidecast::config {
 
@@ -132,10 +131,6 @@ void Section::time(std::string_view key, Duration& target, std::string_view leas
   if (target < parse_duration(least) || target > parse_duration(most)) {
     reject(key, fmt::format("must be from {} to {}", least, most));
   }
-}
-
-void Section::moment(std::string_view key, std::int64_t& unix_ns) {
-  if (const toml::node* node = find(key)) unix_ns = absl::ToUnixNanos(parsed(key, *node, parse_moment));
 }
 
 void Section::core(std::string_view key, std::optional<int>& target) { number(key, target, 0, cores_ - 1); }

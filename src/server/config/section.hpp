@@ -38,7 +38,6 @@ class Section {
   void servers(std::string_view key, std::vector<std::string>& target);
   void size(std::string_view key, std::uint64_t& target, std::string_view least, std::string_view most);
   void time(std::string_view key, Duration& target, std::string_view least, std::string_view most);
-  void moment(std::string_view key, std::int64_t& unix_ns);
   void cores(std::string_view key, std::vector<int>& target);
   void core(std::string_view key, std::optional<int>& target);
 

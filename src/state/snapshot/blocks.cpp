@@ -1,13 +1,13 @@
 #include "snapshot/blocks.hpp"
 
 #include "base/error.hpp"
+#include "legacy/snapshots.hpp"
 #include "wal/label.hpp"
 
 namespace tidecast::snapshot {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'S', 'N', 'A', 'P'};
-// Later versions only add to what a stream may hold, and end with another hash.
 constexpr std::uint32_t kVersion = 7;
 
 struct StoredPreamble {
@@ -16,11 +16,12 @@ struct StoredPreamble {
   std::uint32_t checksum = 0;
   std::uint64_t capacity = 0;
 };
+static_assert(sizeof(StoredPreamble) == kPreambleBytes);
 
-// Before version 6 it left the version out.
 std::uint32_t checksum_of(const StoredPreamble& preamble) {
+  const bool sums_version = legacy::preamble_sums_its_version(preamble.version);
   return wal::checksum(bytes_of(preamble.capacity),
-                       preamble.version >= 6 ? wal::checksum(bytes_of(preamble.version)) : 0);
+                       sums_version ? wal::checksum(bytes_of(preamble.version)) : 0);
 }
 
 std::uint32_t checksum_of(std::uint32_t previous, const BlockHeader& header, Bytes body) {
@@ -60,6 +61,14 @@ void BlockWriter::write(BlockKind kind, Bytes body, const Sink& sink) {
   header.checksum = checksum_ = checksum_of(checksum_, header, body);
   sink(bytes_of(header));
   sink(body);
+}
+
+log::Point BlockReader::Block::as_start() const {
+  return Block{kind, legacy::widen_block(body, sizeof(log::Point))}.as<log::Point>();
+}
+
+End BlockReader::Block::as_end() const {
+  return Block{kind, legacy::widen_block(body, sizeof(End))}.as<End>();
 }
 
 BlockReader::Block BlockReader::read(const Source& source) {

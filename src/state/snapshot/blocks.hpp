@@ -8,6 +8,7 @@
 
 namespace tidecast::snapshot {
 
+constexpr std::size_t kPreambleBytes = 24;
 constexpr std::size_t kMaxBlockBytes = 2 << 20;
 
 enum class BlockKind : std::uint32_t {
@@ -64,16 +65,8 @@ class BlockReader {
       if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
       return load<T>(body.data());
     }
-    // For a T that begins with a point, which earlier versions stored shorter.
-    template <Plain T>
-    T as_point() const {
-      for (const std::size_t size : {log::point_bytes(1), log::point_bytes(3), log::point_bytes(4),
-                                     log::point_bytes(5), log::point_bytes(6)}) {
-        if (body.size() + sizeof(log::Point) == sizeof(T) + size)
-          return Block{kind, log::migrate_point(body, 0, size)}.as<T>();
-      }
-      return as<T>();
-    }
+    log::Point as_start() const;
+    End as_end() const;
   };
   // Both throw on damage. The body is valid until the next read().
   Block read(const Source& source);

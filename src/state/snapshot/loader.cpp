@@ -1,7 +1,7 @@
 #include "snapshot/loader.hpp"
 
 #include "base/error.hpp"
-#include "snapshot/earlier_hashes.hpp"
+#include "legacy/snapshots.hpp"
 
 namespace tidecast::snapshot {
 namespace {
@@ -27,7 +27,7 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
   if (kind != BlockKind::entries && kind != BlockKind::omitted) replay_omitted();
   switch (kind) {
     case BlockKind::start:
-      replayed_ = block.as_point<log::Point>();
+      replayed_ = block.as_start();
       table_.clear_for_load();
       table_.begin_load();
       return std::nullopt;
@@ -38,7 +38,7 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
       return std::nullopt;
     case BlockKind::records: replay_records(body); return std::nullopt;
     case BlockKind::omitted: owed_ += block.as<std::uint64_t>(); return std::nullopt;
-    case BlockKind::end: return finish(block.as_point<End>());
+    case BlockKind::end: return finish(block.as_end());
   }
   fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
 }
@@ -115,7 +115,7 @@ log::Point Loader::finish(const End& end) {
          end.point.sequence.value);
   }
   early_.release({UINT64_MAX}, putter());
-  if (table_.hash() != end.hash && !is_earlier_hash_of(table_, end.hash)) {
+  if (table_.hash() != end.hash && !legacy::is_earlier_hash_of(table_, end.hash)) {
     fail("the snapshot's state at write {} has hash {:016x}, where its source had {:016x}",
          end.point.sequence.value, table_.hash(), end.hash);
   }

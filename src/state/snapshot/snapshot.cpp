@@ -22,7 +22,7 @@ log::Point load(const Source& source, table::Table& table, const OmittedRecords&
 End check(const Source& source) {
   for (BlockReader blocks;;) {
     const BlockReader::Block block = blocks.read(source);
-    if (block.kind == BlockKind::end) return block.as_point<End>();
+    if (block.kind == BlockKind::end) return block.as_end();
   }
 }
 

@@ -30,8 +30,7 @@ std::size_t Splicer::take(Bytes stream) {
 }
 
 std::size_t Splicer::take_preamble(Bytes stream) {
-  // A start block always follows, and is longer.
-  if (stream.size() < log::point_bytes(1)) return 0;
+  if (stream.size() < kPreambleBytes) return 0;
   std::size_t size = 0;
   read_preamble([&](MutableBytes out) {
     std::memcpy(out.data(), &stream[std::exchange(size, size + out.size())], out.size());

@@ -1,15 +1,17 @@
-#include "wal/legacy_batch.hpp"
+#include "legacy/batches.hpp"
 
 #include <algorithm>
 
 #include "wal/parity.hpp"
 
-namespace tidecast::wal::legacy {
+namespace tidecast::legacy {
 namespace {
+
+using wal::BatchForm, wal::BatchHeader, wal::kBlock, wal::Parity;
 
 std::optional<Bytes> checked_records(const BatchHeader& batch, Bytes blocks) {
   const Bytes records = blocks.subspan(sizeof batch, batch.size);
-  return checksum(records) == batch.legacy_checksum ? std::optional(records) : std::nullopt;
+  return wal::checksum(records) == batch.legacy_checksum ? std::optional(records) : std::nullopt;
 }
 
 bool are_intact(Bytes records) try {
@@ -47,4 +49,4 @@ void encode_again(const BatchHeader& batch, Bytes records, std::byte* to) {
   std::ranges::copy(Parity(batch.salt, {to, parity}).bytes(), parity);
 }
 
-}  // namespace tidecast::wal::legacy
+}  // namespace tidecast::legacy

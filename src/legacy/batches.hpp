@@ -4,12 +4,12 @@
 
 #include "wal/segment.hpp"
 
-namespace tidecast::wal::legacy {
+namespace tidecast::legacy {
 
 // `blocks` are the batch's. The records lie in them, or in `scratch` if they needed the parity.
-std::optional<Bytes> records_of(const BatchHeader& batch, Bytes blocks, Buffer& scratch);
-bool has_bad_block(const BatchHeader& batch, Bytes blocks);
+std::optional<Bytes> records_of(const wal::BatchHeader& batch, Bytes blocks, Buffer& scratch);
+bool has_bad_block(const wal::BatchHeader& batch, Bytes blocks);
 // Fills the first blocks of `to`, which are zeroed, with a batch of version 6 as it was written.
-void encode_again(const BatchHeader& batch, Bytes records, std::byte* to);
+void encode_again(const wal::BatchHeader& batch, Bytes records, std::byte* to);
 
-}  // namespace tidecast::wal::legacy
+}  // namespace tidecast::legacy

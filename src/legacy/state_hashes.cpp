@@ -1,8 +1,8 @@
-#include "snapshot/earlier_hashes.hpp"
-
 #include <isa-l/crc.h>
 
-namespace tidecast::snapshot {
+#include "legacy/snapshots.hpp"
+
+namespace tidecast::legacy {
 namespace {
 
 using table::fold_product;
@@ -69,4 +69,4 @@ bool is_earlier_hash_of(const table::Table& table, std::uint64_t hash) {
   });
 }
 
-}  // namespace tidecast::snapshot
+}  // namespace tidecast::legacy
