@@ -5,7 +5,7 @@
 namespace tidecast::legacy {
 namespace {
 
-using log::Point;
+using log::Point, log::WallTime;
 
 constexpr std::size_t point_bytes(std::uint32_t version) {
   if (version <= 3) return version == 1 ? offsetof(Point, capacity) : offsetof(Point, reigns);

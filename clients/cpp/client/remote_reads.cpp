@@ -13,15 +13,10 @@ void begin(RemoteReads::Scratch& scratch, std::string_view verb, std::size_t arg
   append_word(scratch.command, verb);
 }
 
-// They read no bytes of `key`. A node of 0.5.1 needs one.
-void append_checks(RemoteReads::Scratch& scratch, std::optional<std::string_view> key) {
+void append_checks(RemoteReads::Scratch& scratch) {
   for (const SequenceNumber number : std::span(scratch.numbers).subspan(1)) {
-    begin(scratch, "READRANGEAFTER", key ? 4 : 1);
+    begin(scratch, "READRANGEAFTER", 1);
     append_sequence(scratch.command, number);
-    if (!key) continue;
-    append_word(scratch.command, *key);
-    append_number(scratch.command, 0);
-    append_number(scratch.command, 0);
   }
 }
 
@@ -75,7 +70,7 @@ Reading RemoteReads::read_after(Scratch& scratch, Least least, Reader::Keys keys
   begin(scratch, "READAFTER", 1 + keys.size());
   append_sequence(scratch.command, scratch.numbers.front());
   for (const std::string_view key : keys) append_word(scratch.command, key);
-  append_checks(scratch, keys.front());
+  append_checks(scratch);
   return ask_any(scratch);
 }
 
@@ -88,7 +83,7 @@ Reading RemoteReads::read_ranges_after(Scratch& scratch, Least least, Reader::Ra
     append_number(scratch.command, range.offset);
     append_number(scratch.command, range.size);
   }
-  append_checks(scratch, ranges.empty() ? std::nullopt : std::optional(ranges.front().key));
+  append_checks(scratch);
   return ask_any(scratch);
 }
 
@@ -124,7 +119,7 @@ GroupPage RemoteReads::find(Scratch& scratch, Least least, std::string_view patt
   for (const std::string_view word : {std::string_view("FROM"), from.key, pattern})
     append_word(scratch.command, word);
   for (const std::string_view part : parts) append_word(scratch.command, part);
-  append_checks(scratch, std::nullopt);
+  append_checks(scratch);
 
   std::string own_cursor(cursor);  // The caller's may lie in the last page.
   GroupPage page{ask_any(scratch)};

@@ -1,3 +1,4 @@
 find_package(absl REQUIRED)
 find_package(simdjson REQUIRED)
-tidecast_layer(bulk USES client snapshot disk metrics layouts LIBS absl::flat_hash_set absl::strings simdjson::simdjson)
+tidecast_layer(bulk USES client snapshot disk metrics layouts LIBS absl::flat_hash_set absl::strings simdjson::simdjson
+               LEGACY exports.hpp)

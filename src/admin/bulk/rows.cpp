@@ -12,11 +12,10 @@
 #include "bulk/marker.hpp"
 #include "bulk/progress.hpp"
 #include "bulk/text.hpp"
+#include "legacy/exports.hpp"
 
 namespace tidecast::bulk {
 namespace {
-
-constexpr std::uint64_t kOlderVersion = 2;  // Of releases 0.4.0 to 0.7.0.
 
 void check_limits(const Row& row, const std::vector<std::string>& grants) {
   if (row.key.size() > kMaxKeyBytes)
@@ -31,9 +30,8 @@ void check_limits(const Row& row, const std::vector<std::string>& grants) {
 
 }  // namespace
 
-std::uint64_t digest_of(const Row& row, std::uint64_t version) {
-  // From a seed of 0, a key and its value could change places unseen.
-  Marker marker{.digest = version == kOlderVersion ? 0U : 1U};
+std::uint64_t digest_of(const Row& row, std::uint64_t seed) {
+  Marker marker{.digest = seed};
   marker.count(row);
   marker.count({});  // Mixes the two, or a sum would not tell which key has which value.
   return marker.digest;
@@ -51,7 +49,7 @@ void RowParser::on_layout(std::string_view declaration) {
 void RowParser::on_manifest(std::uint64_t version, std::uint64_t rows,
                             std::optional<std::string_view> digest) {
   if (version == Manifest::kVersionWithLayouts) version = Manifest::kVersion;
-  if (version != Manifest::kVersion && version != kOlderVersion)
+  if (version != Manifest::kVersion && version != legacy::kExportVersion)
     fail("this is an export of version {}, which needs a later Tidecast", version);
   if (manifests_++ > 0 && version != version_)
     fail("an export of version {} is joined to one of version {}: import one at a time", version, version_);
@@ -109,8 +107,8 @@ std::optional<Row> RowReader::next() {
       const auto row = parse(*line);
       if (!row) continue;
       ++rows_;
-      if (parser_->version() != kOlderVersion) digest_ += digest_of(*row);
-      if (parser_->version() != Manifest::kVersion) older_digest_ += digest_of(*row, kOlderVersion);
+      if (parser_->version() != legacy::kExportVersion) digest_ += digest_of(*row);
+      if (parser_->version() != Manifest::kVersion) older_digest_ += digest_of(*row, legacy::kExportSeed);
       duplicates_.add(row->key, number);
       return row;
     } catch (const Error& error) {
@@ -231,7 +229,7 @@ void RowReader::check_count() const {
 void RowReader::check_digest() const {
   // Joined exports need a count anyway, so theirs says that they were edited only if it differs.
   const bool is_edited = options_.rows && (!parser_->is_joined() || options_.rows != parser_->stated_rows());
-  const std::uint64_t digest = parser_->version() == kOlderVersion ? older_digest_ : digest_;
+  const std::uint64_t digest = parser_->version() == legacy::kExportVersion ? older_digest_ : digest_;
   if (is_edited || has_bad_row_ || parser_->stated_digest().value_or(digest) == digest) return;
   fail("{} does not hold the rows that were exported: it is damaged. If it was edited on purpose, {}",
        lines_.name(), options_.rows ? "remove its \"export\" fields" : "give --rows");

@@ -11,17 +11,17 @@ namespace tidecast::bulk {
 
 // What the first line of an export says of it.
 struct Manifest {
-  static constexpr std::uint64_t kVersion = 3;  // Version 1 had none, and 2 had another digest.
+  static constexpr std::uint64_t kVersion = 3;
   static constexpr std::uint64_t kVersionWithLayouts = 4;
   std::uint64_t rows = 0;
   std::uint64_t sequence = 0;
-  std::optional<std::uint64_t> digest;  // The sum of digest_of() its rows. Exports before 0.6.0 have none.
+  std::optional<std::uint64_t> digest;  // The sum of digest_of() its rows.
   std::vector<std::string> layouts{};  // Declarations, in the order to send them. They are in the digest too.
 
   std::uint64_t version() const { return layouts.empty() ? kVersion : kVersionWithLayouts; }
 };
 
-std::uint64_t digest_of(const Row& row, std::uint64_t version = Manifest::kVersion);
+std::uint64_t digest_of(const Row& row, std::uint64_t seed = 1);
 std::uint64_t digest_of_layout(std::string_view declaration);
 
 class RowParser {

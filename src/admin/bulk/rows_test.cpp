@@ -243,8 +243,8 @@ TEST(Rows, AnExportWithAnyByteChangedFailsOrGivesItsRows) {
   }
   EXPECT_NE(manifest_of({{"a", "1"}, {"b", "2"}}).digest, manifest_of({{"a", "2"}, {"b", "1"}}).digest);
   // Stored exports depend on these.
-  EXPECT_EQ(digest_of({"limit:7", "open"}, 2), 12002655212735499755U);
-  EXPECT_EQ(digest_of({"limit:7", "open"}, 3), 1880281590720287162U);
+  EXPECT_EQ(digest_of({"limit:7", "open"}, 0), 12002655212735499755U);
+  EXPECT_EQ(digest_of({"limit:7", "open"}), 1880281590720287162U);
 }
 
 TEST(Rows, AnExportWhoseKeysAndValuesChangedPlacesFails) {
@@ -258,7 +258,7 @@ TEST(Rows, AnExportOfEitherVersionMayBeSorted) {
   for (const int version : {2, 3}) {
     const std::string last =
         fmt::format(R"({{"export":{{"version":{},"rows":2,"digest":"{:x}"}},"key":"b","value":"2"}})",
-                    version, digest_of({"a", "1"}, version) + digest_of({"b", "2"}, version));
+                    version, digest_of({"a", "1"}, version != 2) + digest_of({"b", "2"}, version != 2));
     EXPECT_EQ(read(R"({"key":"a","value":"1"})" + ("\n" + last)).size(), 2);
     EXPECT_TRUE(rows_before_failure(R"({"key":"a","value":"9"})" + ("\n" + last), {}));
   }

@@ -29,7 +29,7 @@ class StoredLog {
   explicit StoredLog(const std::filesystem::path& path);
 
   std::string name() const { return path_.string(); }
-  // Zero for a folder that no cluster has accepted yet, and for an archive that 0.5.1 began before then.
+  // Zero for a folder that no cluster has accepted yet, and for an archive that was begun before then.
   ClusterId cluster() const { return cluster_; }
   // Null for an archive.
   Contents* voter() { return voter_ ? &*voter_ : nullptr; }
@@ -59,7 +59,7 @@ class StoredLog {
   std::optional<Sequence> find_time(std::int64_t unix_ns);
   // Whether it shows that it lacks no write which is stamped then or later, before the first that it has.
   bool vouches_for(std::int64_t unix_ns);
-  // Whether it has a write up to `last` that is stamped then or later. A backup from before version 6
+  // Whether it has a write up to `last` that is stamped then or later. A backup that lacks older times
   // knows only its last write's time, so only this shows that it holds a later one.
   bool reaches_time_by(std::int64_t unix_ns, Sequence last);
   // Takes the first record that reaches some time, if any does. Throws unless it shows that the log has every

@@ -21,7 +21,7 @@ struct Promise {
   Tenures newest{};  // That it has heard of, for each voter.
   // Until it is a member: where the restore that it last voted for has its record, or zero.
   Position restore_at;
-  std::optional<NodeId> voter;  // As which it was last saved, since version 6.
+  std::optional<NodeId> voter;  // As which it was last saved, if that is known.
   ClusterId origin;             // Whose data `restore` or `recover` made this folder from, if that is known.
   // Each seat's last retirement is at least this old. Zero if that is not known.
   std::array<std::int64_t, kVoters> retired_ns_ago{};

@@ -22,7 +22,7 @@ enum class RecordKind : std::uint8_t {
 struct RecordHeader {
   std::uint32_t size = 0;  // With this header.
   RecordKind kind{};
-  std::uint32_t checksum : 24 = 0;  // Of the rest of the record. It is zero only before version 6.
+  std::uint32_t checksum : 24 = 0;  // Of the rest of the record. Zero if it has none.
   Epoch epoch;
   Epoch previous_epoch;  // With `previous`, names the record that this one follows.
   Sequence previous;
@@ -47,7 +47,7 @@ constexpr std::size_t kOpeningBytes = sizeof(RecordHeader) + sizeof(Opening);
 // Those of a restore, and of the elections that found its cluster, end with the first number that they
 // discard.
 constexpr std::size_t kLongOpeningBytes = kOpeningBytes + sizeof(Sequence);
-// From version 6 on, a restore's then names the book that it goes on from.
+// A restore's may then name the book that it goes on from.
 constexpr std::size_t kRestoreBytes = kLongOpeningBytes + sizeof(ClusterId);
 constexpr std::size_t kMaxRecordBytes = 1536 * 1024;
 

@@ -8,7 +8,7 @@
 namespace tidecast::log {
 namespace {
 
-// Before version 5, a time's last digits were the clock's own. So many of those do not agree by chance.
+// In a stored log, a time's last digits may be the clock's own. So many of those do not agree by chance.
 constexpr int kRecordsThatShowAStretch = 8;
 
 struct ClockStretch {
@@ -70,7 +70,7 @@ Found search(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go
 
 bool vouches_for_earlier(const RecordHeader& header) {
   // A restore's opening is stamped by its input. A seed's, which uses no number, is marked like any record.
-  // Records got their marks and their checksums in the same version.
+  // A record with no checksum has no mark.
   return header.checksum != 0 && !is_lagging(header.unix_ns) &&
          (header.count == 0 || !spans_restore(header.previous_epoch, header.epoch));
 }

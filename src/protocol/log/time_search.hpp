@@ -26,7 +26,7 @@ bool vouches_for_earlier(const RecordHeader& header);
 // from there on, and none at the end.
 //
 // Each primary has its own clock, which may be set back, so this bisects one stretch after another (see
-// stamper.hpp). It reads all the records that name no stretch, as those before version 5 do not.
+// stamper.hpp). It reads all the records that name no stretch.
 std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go_to,
                                   const std::function<Bytes()>& next);
 

@@ -25,7 +25,7 @@ constexpr std::string_view kSaveFirst =
 
 std::string origin(const Affiliation& affiliation) {
   if (affiliation.stage == Stage::member) return "belongs to cluster " + to_string(affiliation.cluster);
-  return "has a folder from `init`, `restore`, `recover` or release 0.3.0";
+  return "has a folder from `init`, `restore` or `recover`";
 }
 
 // The others are a cluster that runs or can, and the listener has no primary.

@@ -10,7 +10,7 @@ namespace tidecast::node {
 namespace {
 
 // Each node has two spans of offsets: one for its ports, and then one for its settings. Their offset is its
-// `memory` and then one bit for its link, and lies beyond any that 0.7.0 marks.
+// `memory` and then one bit for its link.
 constexpr off_t kSpan = off_t{1} << 48, kSettings = kSpan + kSpan / 2;
 
 struct Range {
