@@ -17,16 +17,20 @@ The fall-back checked another node's cluster, book and bound, which were all the
 
 ## Fix
 
-A node that does not follow the voters, because they lack its writes or cannot tell, writes `disputed` in `TABLE.origin`. Its readers then drop their connections, and `trouble` says why. The file outlasts the node.
+Only a cold start can lose an acknowledged write, and each begins an era. `TABLE.origin` names the last era that the node has followed, and its readers ask only nodes of that era. The file outlasts the node.
+
+A reader checks a neighbour's era every 2 s, and that neighbour may pass a cold start in between. A cold start skips 2^26 numbers, so the reader takes no number that is half as many beyond what it saw at the last check.
 
 ## Test
 
-`test_a_witness_s_readers_do_not_fall_back_to_them`, which failed before.
+`test_a_witness_s_readers_do_not_fall_back_to_them`, and `FallbackTest.ItTakesNothingFromBeyondAColdStartThatItsNodeHasNotFollowed`.
 
 ## Cost
 
-None for a read. Readers can still fall back until their node has found the loss and they have read the file, which they do ten times a second.
+One comparison in a read that falls back. After a cold start, a reader whose own node is down cannot fall back until that node hears the voters. `test_a_final_refusal_ends_a_read_and_so_does_the_deadline` expected that it could, and now expects the refusal first.
 
 ## Tries and wrong guesses
 
-A final refusal of its own in the table would act sooner, but would end with the node's process.
+The first fix wrote `disputed` in the file once the node had found the loss. Readers still fell back while their node was cut off, and for 100 ms more.
+
+Passing the table's own number with each read would catch the loss exactly, since that number is discarded. But a power cut takes the table, and leaves only the witness's file.

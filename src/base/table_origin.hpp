@@ -14,10 +14,8 @@ struct TableOrigin {
   ClusterId cluster, book;
   std::uint64_t node = 0;
   Duration staleness{};
-  // The node does not follow the voters, who may lack acknowledged writes. Then the file says nothing else.
-  bool is_disputed = false;
-
-  static constexpr std::string_view kDisputed = "disputed\n";
+  // The last that the node has followed. A later one may lack acknowledged writes, which only it could tell.
+  std::uint64_t era = 0;
 
   bool operator==(const TableOrigin&) const = default;
 
@@ -26,18 +24,17 @@ struct TableOrigin {
   }
 
   std::string text() const {
-    if (is_disputed) return std::string(kDisputed);
-    return fmt::format("cluster {}\nbook {}\nnode {}\nstaleness_us {}\n", to_string(cluster), to_string(book),
-                       node, staleness / 1us);
+    return fmt::format("cluster {}\nbook {}\nnode {}\nstaleness_us {}\nera {}\n", to_string(cluster),
+                       to_string(book), node, staleness / 1us, era);
   }
   static std::optional<TableOrigin> parse(const std::string& text) {
-    if (text == kDisputed) return TableOrigin{.is_disputed = true};
     std::string name, cluster, book;
-    std::uint64_t node = 0;
+    std::uint64_t node = 0, era = 0;
     std::uint32_t staleness_us = 0;
-    std::istringstream(text) >> name >> cluster >> name >> book >> name >> node >> name >> staleness_us;
+    std::istringstream(text) >> name >> cluster >> name >> book >> name >> node >> name >> staleness_us >>
+        name >> era;
     const TableOrigin origin{parse_cluster_id(cluster).value_or(ClusterId{}),
-                             parse_cluster_id(book).value_or(ClusterId{}), node, staleness_us * 1us};
+                             parse_cluster_id(book).value_or(ClusterId{}), node, staleness_us * 1us, era};
     return origin.cluster && origin.book && origin.text() == text ? std::optional(origin) : std::nullopt;
   }
 };

@@ -1,6 +1,7 @@
 """Which nodes a local read falls back to, and what it takes from them. test_batches.py has every language."""
 import os
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -100,7 +101,7 @@ def test_it_keeps_to_its_nodes_cluster_and_bound(start_lab):
 def test_a_final_refusal_ends_a_read_and_so_does_the_deadline(lab):
     lab.converge(lab.client().call("PUT", "k", "v"))
     reader, hasty = open_reader(lab, 6), open_reader(lab, 6, timeout=0.05)
-    before = reader.read("k").sequence
+    before, origin = reader.read("k").sequence, Path(f"{lab.node(5)['table']}.origin")
     stall(lab)
     assert outcome(reader, after=SequenceNumber.parse(f"{before.book ^ 1:016x}:{before}")) == "discarded"
 
@@ -110,6 +111,10 @@ def test_a_final_refusal_ends_a_read_and_so_does_the_deadline(lab):
     lab.run("start", "0-4")
     lab.run("resume", 6)
     assert lab.read(6, "k", after=lab.client().call("PUT", "k", "w"))[1] == b"w"
+    assert outcome(hasty) == "silent", "only its own node can tell whether that cold start lost a write"
+    lab.run("resume", 5)
+    eventually(lambda: outcome(hasty) == "w" and f"era {lab.info(6)['era']}" in origin.read_text())
+    stall(lab)
     eventually(lambda: outcome(hasty) == "w")
 
 

@@ -158,10 +158,14 @@ def test_a_witness_s_readers_do_not_fall_back_to_them(lab):
             return None
 
     early = open_reader(lab, 0, 1, 2, timeout=0.2)
-    elect_without_the_replica(lab)
+    lab.run("partition", 5)
+    lab.run("start", "voters")
+    lab.run("wait", "voters")
+    eventually(lambda: balance(early) or "lack acknowledged" in early.trouble, 10)
+    assert balance(early) is None, "even before its node can know"
+    lab.run("heal")
     eventually(lambda: lab.info(0) and is_the_replica_named(lab))
-    eventually(lambda: "lack acknowledged" in early.trouble, 10)
-    assert balance(early) is None
+    assert balance(early) is None and "lack acknowledged" in early.trouble
     lab.run("kill", 5)
     late = open_reader(lab, 0, 1, 2, timeout=0.2)
     assert balance(late) is None and "lack acknowledged" in late.trouble

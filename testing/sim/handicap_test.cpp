@@ -34,6 +34,21 @@ TEST_P(Handicap, APrimaryGivesWayOnceToAVoterWithoutIt) {
   EXPECT_EQ(handovers(), 1U);
 }
 
+// Where the voters' clocks agree, a primary judges just before the standbys' next beacons arrive.
+class RareBeacons : public Handicap {
+ protected:
+  RareBeacons() {
+    scenario.timers.election = 100 * kTimeout;
+    scenario.timers.probe = kTimeout / 2;
+  }
+};
+
+TEST_P(RareBeacons, APrimaryStillGivesWay) {
+  strike(0);
+  run(500);
+  EXPECT_EQ(handovers(), 1U);
+}
+
 TEST_P(Handicap, AHandoverPassesOverStandbysThatHaveIt) {
   for (const NodeId node : {1, 2, 4}) strike(node);
   run(30);
@@ -73,6 +88,7 @@ TEST_P(Handicap, ClientsCallTheRoleBackOnlyToAVoterWhosePortWasInDoubt) {
   EXPECT_LE(handovers(), 2U);
 }
 
+INSTANTIATE_TEST_SUITE_P(Each, RareBeacons, testing::Values(Fault::certificate));
 INSTANTIATE_TEST_SUITE_P(Each, Handicap, testing::Values(Fault::certificate, Fault::client_port));
 
 }  // namespace

@@ -386,6 +386,27 @@ TEST_F(PausedWithASmallRing, ItCatchesUpAndSlowsNobodyWhileWritesTakeHalfOfItsLi
   EXPECT_GT(expect_it_serves_within(4s), 0.48);
 }
 
+class CrowdWithSmallRings : public PausedWithASmallRing {
+ protected:
+  CrowdWithSmallRings() { scenario.doubled = nodes(0, 1); }
+};
+
+// Transfers would be far worse where replicas share a link.
+TEST_F(CrowdWithSmallRings, IsRepairedBeforeThePrimaryForgetsWhatItLacks) {
+  narrow(nodes(kVoters, kPaused + 1), kQueueBytes);
+  run(2, 500ms);
+  run(0.1, 4s);
+  writer.emplace(trial->cluster, SteadyWriter::Load{0.65 * kLink, kValueBytes, 200us});
+  const replication::Counters before = paused().peer().counters();
+  for (NodeId node = kVoters; node <= kPaused; node++)
+    trial->cluster.machines[node].process->pause_until(world.now() + 1s);
+  write_for(1s);
+  for (int steps = 0; steps < 100 && !paused().is_serving(); steps++) write_for(100ms);
+  EXPECT_TRUE(paused().is_serving());
+  EXPECT_EQ(snapshots(), before.snapshot_catchups);
+  EXPECT_EQ(paused().peer().counters().log_catchups, before.log_catchups);
+}
+
 TEST_F(PausedWithASmallRing, OneWhoseTransfersBringNothingSoonStopsSlowingWriters) {
   pause_under(2, 2s);
   const auto stall = [&] {

@@ -5,6 +5,7 @@ namespace tidecast::client {
 Reading Detour::ask_any(Scratch& scratch) {
   std::optional<Neighbours::Loan> loan = neighbours_->borrow(book_);
   if (!loan) return kUnreachable;
+  horizon_ = loan->horizon();
   const auto on_silence = [&](Duration) {
     const Duration left = deadline_ - Clock::now();
     if (left <= Duration{}) throw ConnectionLost("the read's time is up");

@@ -17,13 +17,15 @@ class Detour : public RemoteReads {
     longest_silence_ = longest_silence;
     max_age_us_ = max_age_us;
   }
+  // Of the node that it last asked.
+  std::uint64_t horizon() const { return horizon_; }
 
  private:
   std::uint64_t book() const override { return book_; }
   Reading ask_any(Scratch& scratch) override;
 
   Neighbours* neighbours_ = nullptr;
-  std::uint64_t book_ = 0;
+  std::uint64_t book_ = 0, horizon_ = 0;
   Instant deadline_;
   Duration longest_silence_{};
   std::uint64_t max_age_us_ = 0;  // A node whose answer is older has failed, though the answer is passed on.

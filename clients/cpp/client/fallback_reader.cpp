@@ -122,7 +122,9 @@ struct FallbackReader::State {
   }
 
   bool takes(const Reading& other) const {
-    return is_final(other) && (!other || (other.sequence.value >= least && other.age_us <= max_age_us));
+    const std::uint64_t number = other.sequence.value;
+    const bool is_in_range = number >= least && number < detour.horizon();
+    return is_final(other) && (!other || (is_in_range && other.age_us <= max_age_us));
   }
 
   // Tries the reader's own node and another by turns. Each function makes a try, and returns whether the read

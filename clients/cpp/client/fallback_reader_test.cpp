@@ -23,11 +23,13 @@ std::string served(std::uint64_t number, std::string_view value) {
 // It hears only reads.
 class Neighbour : public ScriptedNode {
  public:
-  Neighbour(std::uint64_t node, std::deque<std::string> answers, ClusterId book = kOrigin.book)
+  Neighbour(std::uint64_t node, std::deque<std::string> answers, ClusterId book = kOrigin.book,
+            std::uint64_t applied = 10, std::uint64_t era = 0)
       : ScriptedNode(std::move(answers),
                      fmt::format("node:{}\r\nserving:1\r\nstaleness_us:1000\r\nsite_role:alone\r\n"
+                                 "era:{}\r\napplied_seq:{}\r\n"
                                  "cluster_id:{}\r\nbook_id:{}",
-                                 node, to_string(kOrigin.cluster), to_string(book))) {
+                                 node, era, applied, to_string(kOrigin.cluster), to_string(book))) {
     override_with([](const Reply& command) {
       return command.items[0] == "PATIENCE" ? std::optional<std::string>("+OK") : std::nullopt;
     });
@@ -77,7 +79,8 @@ TEST_F(FallbackTest, NoReadingIsBelowAnEarlierOneOfAnySession) {
 }
 
 TEST_F(FallbackTest, ADiscardedNumberOfItsOwnRefusesOneReadAndStillBoundsTheNext) {
-  Neighbour first(6, {"-ERR DISCARDED", served(9, "older")}), second(7, {served(1 << 27, "after the cut")});
+  Neighbour first(6, {"-ERR DISCARDED", served(9, "older")}),
+      second(7, {served(1 << 27, "after the cut")}, kOrigin.book, 1 << 27);
   FallbackReader reader = open({first.server(), second.server()});
   ASSERT_TRUE(reader.read({"k"}));
   stall();
@@ -96,6 +99,15 @@ TEST_F(FallbackTest, ItAsksReplicasBeforeVotersAndNeverItsOwnNodeOrAnotherBook) 
   EXPECT_EQ(outcome(reader.read({"k"})), "voter");
   EXPECT_EQ(stale.heard().size() + strict.heard().size(), 2);
   EXPECT_EQ(itself.heard().size() + stranger.heard().size(), 0);
+}
+
+TEST_F(FallbackTest, ItTakesNothingFromBeyondAColdStartThatItsNodeHasNotFollowed) {
+  Neighbour beyond(6, {}, kOrigin.book, 1 << 27, 1);
+  Neighbour crossing(7, {served(1 << 26, "beyond"), served(20, "before")});
+  FallbackReader reader = open({beyond.server(), crossing.server()});
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "before");
+  EXPECT_TRUE(beyond.heard().empty());
 }
 
 TEST_F(FallbackTest, ASilentNeighbourLeavesTimeForTheNext) {

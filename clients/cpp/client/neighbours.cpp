@@ -7,6 +7,7 @@
 #include "base/interruptible.hpp"
 #include "client/checkup.hpp"
 #include "client/signals_blocked.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -36,7 +37,10 @@ ClientOptions with_full_path(ClientOptions options) {
 }  // namespace
 
 Neighbours::Loan::Loan(Neighbours& lender, std::shared_ptr<Node> node)
-    : lender_(lender), node_(std::move(node)), connection_(std::move(node_->idle)) {}
+    : lender_(lender),
+      node_(std::move(node)),
+      connection_(std::move(node_->idle)),
+      horizon_(node_->horizon) {}
 
 Neighbours::Loan::~Loan() {
   {
@@ -131,13 +135,6 @@ void Neighbours::keep_best(bool may_retry) {
 
 bool Neighbours::follow_origin() {
   const std::optional<TableOrigin> origin = read_origin(origin_file_);
-  if (origin && origin->is_disputed) {
-    cluster_.reset();
-    const std::lock_guard lock(mutex_);
-    nodes_.clear();
-    trouble_ = "its node says that the voters may lack acknowledged writes, so it asks no other";
-    return false;
-  }
   if (!origin && !cluster_)
     set_trouble(fmt::format("{} does not say whose the table is: its node writes that once it has joined",
                             origin_file_.string()));
@@ -209,7 +206,8 @@ bool Neighbours::check(Node& node) try {
 }
 
 void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
-  const Duration staleness = connection->info().number("staleness_us") * 1us;
+  const auto info = connection->info();
+  const Duration staleness = info.number("staleness_us") * 1us;
   cluster_->on_info(*connection);
   const Identity& who = connection->identity();
   if (who.cluster != to_string(origin_.cluster) || who.site.book != to_string(origin_.book))
@@ -220,6 +218,11 @@ void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
   if (node.is_own) throw ConnectionLost(node.server + " is the table's own node");
   if (staleness == Duration{} || staleness > origin_.staleness)
     throw ConnectionLost(node.server + " has a looser staleness bound than the table's node");
+  if (info.text("era") != std::to_string(origin_.era)) {
+    throw ConnectionLost(
+        node.server +
+        " and the table's node are on two sides of a cold start, so it may lack acknowledged writes");
+  }
 
   node.misses = 0;
   node.due = {};
@@ -228,6 +231,7 @@ void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
   const std::lock_guard lock(mutex_);
   node.is_voter = who.is_voter();
   node.is_connected = true;
+  node.horizon = info.number("applied_seq") + table::kAllFiveNumbers / 2;
   node.idle = std::move(connection);
   changed_.notify_all();
 }

@@ -25,6 +25,8 @@ class Neighbours {
     ~Loan();
 
     Connection& connection() { return *connection_; }
+    // A number from here on may follow a cold start that came after the node's last check.
+    std::uint64_t horizon() const { return horizon_; }
     // Without either call, the connection is dropped.
     void on_served() { is_sound_ = has_served_ = true; }
     void on_refused() { is_sound_ = true; }
@@ -33,6 +35,7 @@ class Neighbours {
     Neighbours& lender_;
     std::shared_ptr<Node> node_;
     std::unique_ptr<Connection> connection_;
+    std::uint64_t horizon_;
     bool is_sound_ = false, has_served_ = false;
   };
 
@@ -56,6 +59,7 @@ class Neighbours {
     std::unique_ptr<Connection> idle{};
     bool is_connected = false;  // Its connection may be on loan.
     bool is_voter = false, is_primary = false;
+    std::uint64_t horizon = 0;
     Instant failed{};  // When it last failed a read.
     // The rest are the thread's.
     Instant checked{}, due{}, shunned_until{};

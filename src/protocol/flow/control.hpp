@@ -82,6 +82,7 @@ class Control {
   }
 
  private:
+  bool gives_way_to_crowd() const { return pace_.is_overload() || relief_.is_outrun(); }
   Wait judge(Instant now, const Demand& demand);
   Wait judge_by_pace(Instant now, const Demand& demand);
   void space_frames(Duration needed);

@@ -36,9 +36,10 @@ struct Report {
   std::uint64_t capacity = 0;  // The bytes of log a second that it can take. Zero if it has plenty to spare.
   std::uint32_t gap_ns = 0;    // The gap that it needs.
   std::uint32_t wait_us = 0;   // From when the newest frame was due until it will be applied.
-  std::uint16_t is_far_behind = 0;  // It misses more than repairs usually bring.
-  std::uint16_t is_returning = 0;   // It has been that, or paused, and has yet to serve without being late.
-  std::uint32_t link_kb = 0;        // What its link carries, in thousands of those, if it has been full.
+  std::uint8_t is_far_behind = 0;  // It misses more than repairs usually bring.
+  std::uint8_t drops_frames = 0;   // And more than its ring reaches, so it needs each new frame again.
+  std::uint16_t is_returning = 0;  // It has been that, or paused, and has yet to serve without being late.
+  std::uint32_t link_kb = 0;       // What its link carries, in thousands of those, if it has been full.
   Backlog backlog{};
 };
 

@@ -55,6 +55,7 @@ class Monitor {
     Position applied;
     bool is_far_behind = false;
     bool is_serving = true;
+    bool drops_frames = false;
   };
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
@@ -77,7 +78,7 @@ class Monitor {
   };
 
   Duration rest_before(Instant now) const;
-  std::optional<Report> end_round(Instant now, bool is_far_behind);
+  std::optional<Report> end_round(Instant now, bool is_far_behind, bool drops_frames);
   bool take_turn(Instant now);
   bool is_link_busy() const;
   void measure_load(Report& report) const;

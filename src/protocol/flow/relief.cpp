@@ -26,6 +26,8 @@ void Relief::end_round(const Summary& summary, const Round& round) {
   const double seconds = to_seconds(std::max(round.length, 1ns));
   write_rate_ += kGain * (static_cast<double>(std::exchange(written_, 0)) / seconds - write_rate_);
   is_on_ = summary.many_are_behind || (is_on_ && summary.many_are_returning);
+  is_outrun_ =
+      summary.many_drop_frames && (is_outrun_ || (round.link && most(round) < kLeastRelief * write_rate_));
   const bool was_reached = std::exchange(was_reached_, false);
   if (!is_on_) {
     rate_ = std::max(rate_ * (1 - kGain), first_rate());  // A crowd may count as one only by turns.

@@ -13,13 +13,15 @@ namespace tidecast::flow {
 // - what the crowd can apply, since new frames only wait in its rings;
 // - what writers leave of full links, or a tenth of those if that is more.
 //
-// In an overload writers leave nothing, so they share the pace with these repairs instead.
+// In an overload writers leave nothing, so they share the pace with these repairs instead. So they do if they
+// leave too little for a crowd that needs every new frame again, and would fall out of the primary's buffer.
 class Relief {
  public:
   explicit Relief(const Timing& timing) : timing_(timing), budget_(timing.heartbeat) {}
 
   // From when many are far behind until only a few of them have yet to return.
   bool is_on() const { return is_on_; }
+  bool is_outrun() const { return is_outrun_; }
   bool allows(Instant now);
   void on_repaired(Instant now, std::uint64_t bytes);
   void on_written(std::uint64_t bytes) { written_ += bytes; }
@@ -38,7 +40,7 @@ class Relief {
   const Timing timing_;
   Budget budget_;
   double rate_ = first_rate(), write_rate_ = 0;  // Bytes a second.
-  bool is_on_ = false;
+  bool is_on_ = false, is_outrun_ = false;
   // In this round.
   std::uint64_t written_ = 0;
   bool was_reached_ = false;

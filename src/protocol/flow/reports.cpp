@@ -20,11 +20,12 @@ Summary& Reports::end_round(std::size_t plain_replicas, int rounds_in_cycle) {
   summary_.loads.clear();
   summary_.laggards.clear();
   gaps_.clear();
-  std::size_t returning = 0;
+  std::size_t returning = 0, dropping = 0;
   for (auto& [node, age, report] : entries_) {
     // A few standbys are better off with donors.
     summary_.behind[node] = report.is_far_behind != 0 && node >= kVoters;
     returning += report.is_returning != 0 && node >= kVoters;
+    dropping += report.drops_frames != 0 && summary_.behind[node];
     if (report.capacity > 0) {
       Load& load = summary_.loads.emplace_back(Load::of(node, report));
       if (age >= kRoundsHeld) load.wait = {};  // The pace has drained an older backlog.
@@ -34,6 +35,7 @@ Summary& Reports::end_round(std::size_t plain_replicas, int rounds_in_cycle) {
   }
   summary_.many_are_behind = summary_.behind.count() > few;
   summary_.many_are_returning = returning > few;
+  summary_.many_drop_frames = dropping > few;
   // One that a crowd left behind could not gain once the others serve, if writers then take all that they
   // can.
   for (Load& load : summary_.loads) load.is_far_behind &= !summary_.many_are_behind;

@@ -222,7 +222,7 @@ void HealthCheck::judge(Instant now, Primary& primary, const Census& census) {
   for (NodeId node = 0; node < kVoters; node++) {
     const auto& [beacon, when] = voters_[node];
     if (when < now - health::kCommitWindow * timers.beacon()) continue;
-    const bool is_current = when >= now - timers.report_life() && beacon.primary == self;
+    const bool is_current = when >= now - timers.beacon_life() && beacon.primary == self;
     const auto received = is_current ? primary.received_by(node, now) : std::nullopt;
     standbys[count++] = {node,
                          beacon,

@@ -70,7 +70,7 @@ std::optional<Rescue::Step> Rescue::try_to_borrow(Instant now, const Plight& pli
   std::vector<NodeId> lenders;
   for (NodeId node = 0; node < kVoters; node++) {
     const Plight::Voter& voter = plight.voters[node];
-    if (voter.can_lead && voter.beaconed > now - timers_.report_life()) lenders.push_back(node);
+    if (voter.can_lead && voter.beaconed > now - timers_.beacon_life()) lenders.push_back(node);
   }
   if (lenders.empty()) return std::nullopt;
   if (now >= next_loan_) {

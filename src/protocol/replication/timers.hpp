@@ -77,6 +77,8 @@ struct Timers {
   Duration most_skew() const { return 2 * heartbeat; }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
   Duration beacon() const { return std::max(probe / 10, election / 3); }
+  // For how long one is taken to hold.
+  Duration beacon_life() const { return std::max(report_life(), 3 * beacon()); }
   // Replicas that need a welcome probe this far apart. A first probe costs a primary over half as long.
   Duration probe_slot() const { return heartbeat / 4; }
   // Each one's probes then back off to this.

@@ -9,8 +9,7 @@
 namespace tidecast::node {
 
 void OriginFile::keep(const TableOrigin& origin) {
-  const bool is_known = origin.is_disputed || (origin.cluster && origin.book);
-  if (!is_known || (origin == written_ && ::access(file_.c_str(), F_OK) == 0)) return;
+  if (!origin.cluster || !origin.book || (origin == written_ && ::access(file_.c_str(), F_OK) == 0)) return;
   const std::string text = origin.text(), draft = file_.string() + ".new";
   ::unlink(draft.c_str());
   const Fd file = create_for_owner(draft, O_WRONLY | O_EXCL);

@@ -114,6 +114,8 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   cluster = peer.cluster();
   tenure = machine.tenure();
   book = peer.book();
+  era = log.applied().cold_start.tag;
+  followed_era = peer.witnessed_era().value_or(era);
   site = log.applied().site;
   closed = peer.closed();
   sites = peer.site() ? std::optional(peer.site()->status(now)) : std::nullopt;
@@ -165,6 +167,7 @@ resp::Fields Vitals::info(NodeId own) const {
   add(fields, {{"primary", to_text(primary_clients)},
                {"cluster_id", to_string(cluster)},
                {"book_id", to_string(book)},
+               {"era", std::to_string(era)},
                {"membership", fmt::format("{}", fmt::join(membership, " | "))},
                {"memory_capacity", capacity},
                {"once_names", once_names},

@@ -24,6 +24,7 @@ struct Vitals {
   ClusterId cluster;
   Tenure tenure = 0;
   ClusterId book;
+  std::uint64_t era = 0, followed_era = 0;  // Of its table, and of the last primary that it trusted.
   log::Site site;
   std::optional<table::Condition> closed;
   std::optional<site::Status> sites;  // On a primary.
