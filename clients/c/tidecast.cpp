@@ -43,6 +43,7 @@ Write& add_fields(Write& write, int verb, std::string_view key, std::span<const 
   if (number && verb == TIDECAST_ADD) return write.add(key, name, *number);
   if (number && verb == TIDECAST_AT_MOST) return write.at_most(key, name, *number);
   if (number && verb == TIDECAST_AT_LEAST) return write.at_least(key, name, *number);
+  if (number && verb == TIDECAST_RECENT) return write.recent(key, name, std::chrono::microseconds(*number));
   throw std::invalid_argument("that verb does not take such a field");
 }
 
@@ -258,6 +259,9 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
       case TIDECAST_PUT_INT: return given(write).put_int(name, number);
       case TIDECAST_DEFAULT_INT: return given(write).put_default_int(name, number);
       case TIDECAST_PATCH_INT: return given(write).patch_int(name, offset, number);
+      case TIDECAST_EXISTS: return given(write).exists(name);
+      case TIDECAST_RECENT:
+        return given(write).recent(name, std::to_string(offset), std::chrono::microseconds(number));
       default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
     }
   });
@@ -278,6 +282,20 @@ int tidecast_write_bound(tidecast_write* write, int verb, const tidecast_field* 
       return given(write).at_least_key(own.key, own.name, other.key, other.name);
     throw std::invalid_argument("that verb takes no bound");
   });
+}
+
+int tidecast_write_add_key(tidecast_write* write, const tidecast_field* field, const tidecast_field* source,
+                           int64_t times, const tidecast_field* over) {
+  return or_minus_one([&]() -> Write& {
+    const Field to = from_c(given(field)), from = from_c(given(source));
+    if (!over) return given(write).add_key(to.key, to.name, from.key, from.name, times);
+    const Field divisor = from_c(*over);
+    return given(write).add_key(to.key, to.name, from.key, from.name, times, divisor.key, divisor.name);
+  });
+}
+
+int tidecast_write_only_if(tidecast_write* write, uint32_t count) {
+  return or_minus_one([&] { given(write).only_if(count); });
 }
 
 int tidecast_write_unchanged(tidecast_write* write, const char* key, size_t key_size,

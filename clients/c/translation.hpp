@@ -152,14 +152,37 @@ struct Results {
   const tidecast_outcome* keep(const std::optional<Outcome>& got) {
     static constexpr tidecast_outcome kNone{TIDECAST_NO_OUTCOME};
     if (!got) return &kNone;
-    const auto kept = outcome.make<tidecast_outcome>(1, got->reason.size() + 1);
-    char* const reason = client::ResultBlock::room_after(kept);
-    std::copy_n(got->reason.c_str(), got->reason.size() + 1, reason);
+    const Explanation* const why = got->explanation.get();
+    std::size_t size = got->reason.size() + 1;
+    if (why) {
+      size += sizeof(tidecast_explanation);
+      for (const std::string_view text : {why->key, why->found.name, why->found.data,
+                                          why->bound_key.value_or(""), why->bound.name, why->bound.data})
+        size += text.size() + 1;
+    }
+    const auto kept = outcome.make<tidecast_outcome>(1, size);
+    char* const room = client::ResultBlock::room_after(kept);
+    char* next = room + (why ? sizeof(tidecast_explanation) : 0);
+    const auto copy = [&](std::string_view text) {
+      next[text.copy(next, text.size())] = '\0';
+      return tidecast_bytes{std::exchange(next, next + text.size() + 1), text.size()};
+    };
+    const auto copy_value = [&](const FieldValue& value) {
+      return tidecast_value{copy(value.name).data, static_cast<std::uint64_t>(value.type), value.number,
+                            copy(value.data)};
+    };
     kept[0] = {static_cast<std::uint32_t>(got->status),
                got->clause,
                got->request,
                to_c(got->sequence),
-               {reason, got->reason.size()}};
+               copy(got->reason),
+               nullptr,
+               got->skipped_ifs};
+    if (why) {
+      kept[0].explanation = new (room) tidecast_explanation{
+          copy(why->key), copy_value(why->found), why->bound_key ? copy(*why->bound_key) : tidecast_bytes{},
+          copy_value(why->bound)};
+    }
     return kept.data();
   }
 

@@ -189,7 +189,9 @@ enum {
   TIDECAST_AT_LEAST_KEY, /* the same */
   TIDECAST_PUT_INT,      /* number */
   TIDECAST_DEFAULT_INT,  /* number */
-  TIDECAST_PATCH_INT     /* offset, number */
+  TIDECAST_PATCH_INT,    /* offset, number */
+  TIDECAST_EXISTS,
+  TIDECAST_RECENT /* offset; the most age in number, in microseconds */
 };
 
 tidecast_write* tidecast_write_new(void);
@@ -198,13 +200,18 @@ void tidecast_write_clear(tidecast_write* write);
 /* Adds a clause, and copies its arguments. Those that its verb does not take are ignored. */
 int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
                           int64_t number, const char* bytes, size_t size);
-/* The same by name. PUT, DEFAULT and PATCH take a record's fields. ADD, AT_MOST, AT_LEAST and EQUALS take
- * one. */
+/* The same by name. PUT, DEFAULT and PATCH take a record's fields. ADD, AT_MOST, AT_LEAST, EQUALS and
+ * RECENT take one. */
 int tidecast_write_fields(tidecast_write* write, int verb, const char* key, size_t key_size,
                           const tidecast_value* values, size_t count);
 /* AT_MOST_KEY or AT_LEAST_KEY, by name. */
 int tidecast_write_bound(tidecast_write* write, int verb, const tidecast_field* field,
                          const tidecast_field* bound);
+/* Adds source * times / over to the field, rounding towards zero. `over` may be NULL. */
+int tidecast_write_add_key(tidecast_write* write, const tidecast_field* field, const tidecast_field* source,
+                           int64_t times, const tidecast_field* over);
+/* A guard must follow. Unless that holds, the `count` changes after it are skipped. */
+int tidecast_write_only_if(tidecast_write* write, uint32_t count);
 int tidecast_write_unchanged(tidecast_write* write, const char* key, size_t key_size,
                              const tidecast_number* sequence);
 
@@ -219,12 +226,22 @@ enum {
   TIDECAST_NO_OUTCOME /* From poll: none has arrived. From last_outcome: there was no write. */
 };
 
+/* As tidecast::Explanation. A name is never NULL, and `bound_key` has no data unless the bound was stored. */
+typedef struct {
+  tidecast_bytes key;
+  tidecast_value found;
+  tidecast_bytes bound_key;
+  tidecast_value bound;
+} tidecast_explanation;
+
 typedef struct {
   uint32_t status;
   uint32_t clause;
   uint64_t request;
   tidecast_number sequence;
   tidecast_bytes reason;
+  const tidecast_explanation* explanation; /* Or NULL. */
+  uint64_t skipped_ifs;                    /* Bit n is set if the write's nth only_if skipped, from 0. */
 } tidecast_outcome;
 
 typedef struct tidecast_client tidecast_client;

@@ -1,14 +1,17 @@
 // One atomic write, and what became of it.
 #pragma once
 
+#include <chrono>
 #include <concepts>
 #include <cstdint>
 #include <initializer_list>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "tidecast/fields.hpp"
 #include "tidecast/sequence_number.hpp"
 
 namespace tidecast {
@@ -63,6 +66,13 @@ class Write {
   // For an INT field.
   Write& patch_int(std::string_view key, std::string_view field, std::int64_t value);
   Write& add(std::string_view key, std::string_view field, std::int64_t delta);
+  // Adds what a field of `source` holds, multiplied by `times`. The second form then divides by a field of
+  // `over`, and rounds towards zero.
+  Write& add_key(std::string_view key, std::string_view field, std::string_view source,
+                 std::string_view source_field, std::int64_t times);
+  Write& add_key(std::string_view key, std::string_view field, std::string_view source,
+                 std::string_view source_field, std::int64_t times, std::string_view over,
+                 std::string_view over_field);
 
   // For keys with no layout.
   Write& put(std::string_view key, std::string_view value);
@@ -85,6 +95,13 @@ class Write {
   Write& equals(std::string_view key, std::uint32_t offset, std::string_view bytes);  // Up to 64 of them.
   Write& unchanged(std::string_view key, SequenceNumber sequence);
   Write& absent(std::string_view key);
+  Write& exists(std::string_view key);
+  // The field holds microseconds since 1970, and is no older than `age` when the primary decides the write.
+  Write& recent(std::string_view key, std::string_view field, std::chrono::microseconds age);
+
+  // IF: a guard must follow. Unless that holds, the `count` changes after it are skipped, and the write goes
+  // on. It counts as one clause with its guard.
+  Write& only_if(std::uint32_t count);
 
   // An INT field's exact offset may stand for its name.
   Write& patch_int(std::string_view key, std::uint32_t offset, std::int64_t value);
@@ -113,6 +130,15 @@ class Write {
   std::size_t size_ = 0;
 };
 
+// What a failed clause was looking at. Its views last as long as it does.
+struct Explanation {
+  std::string_view key;
+  // Its name is the field, the digits of an offset, or empty. It is missing unless a comparison failed.
+  FieldValue found;
+  std::optional<std::string_view> bound_key;  // If the bound was a stored one, whose field is then its name.
+  FieldValue bound;
+};
+
 struct Outcome {
   enum class Status : std::uint8_t {
     applied,
@@ -129,6 +155,9 @@ struct Outcome {
   std::uint64_t request = 0;  // Its number among this client's writes.
   SequenceNumber sequence{};  // When applied.
   std::string reason;         // For a guard, one word such as "limit" or "missing".
+  // For a guard. Null if the reply to the write's first copy was lost, since only the log then has it.
+  std::shared_ptr<const Explanation> explanation;
+  std::uint32_t skipped_ifs = 0;  // When applied: bit n is set if the write's nth only_if() skipped, from 0.
 
   explicit operator bool() const { return status == Status::applied; }
 };

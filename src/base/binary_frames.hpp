@@ -63,7 +63,7 @@ struct Run {
   // For the tag of its first request.
   std::uint32_t check_for(std::uint32_t tag) const {
     const auto* const start = reinterpret_cast<const char*>(this);
-    return message_crc({start + offsetof(Run, first), sizeof first},
+    return message_crc({start + offsetof(Run, check) + sizeof check, sizeof(std::uint64_t)},
                        message_crc({start, offsetof(Run, check)})) ^
            tag;
   }
@@ -72,7 +72,8 @@ struct Run {
   std::uint8_t kind = kApplied;
   std::uint16_t count = 0;
   std::uint32_t check = 0;
-  std::uint64_t first = 0;
+  std::uint64_t first : 53 = 0;
+  std::uint64_t skipped : 11 = 0;  // By each of them: a bit for each IF.
 };
 
 }  // namespace tidecast::binary

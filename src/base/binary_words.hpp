@@ -34,6 +34,11 @@ enum class Code : std::uint8_t {
   unchanged,
   absent,
   forget,
+  add_key,
+  over,  // Only after an add_key, of which it is part.
+  branch,
+  exists,
+  recent,
   long_bytes = 0xfe,  // A uint32, and so many bytes.
   number = 0xff,      // An int64.
 };
@@ -73,6 +78,11 @@ constexpr auto kClauses = std::to_array<Grammar>({
     {"PUTINT", Code::put_int, "bn", "key n"},
     {"DEFAULTINT", Code::default_int, "bn", "key n"},
     {"PATCHINT", Code::patch_int, "bnn", "key field n"},
+    {"ADDKEY", Code::add_key, "bnbnn", "key field source source_field times [OVER key field]"},
+    {"OVER", Code::over, "bn", "key field"},
+    {"IF", Code::branch, "n", "n guard"},
+    {"EXISTS", Code::exists, "b", "key"},
+    {"RECENT", Code::recent, "bnn", "key field microseconds"},
 });
 
 // Bytes, or a number that stands for its decimal digits.

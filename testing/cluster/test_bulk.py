@@ -294,12 +294,12 @@ def test_changes_shows_each_write_with_its_client(lab):
     assert put["changes"] == [{"op": "put", "key_base64": "YQo=", "value_base64": "AAAAAAAAAAA=",
                                "value_int64": 0}]
     assert (add["seq"], add["client"], add["request"]) == (first + 1, "desk", 1)
-    assert (guard["guard"], guard["changes"]) == ({"index": 1, "reason": "missing"}, [])
+    assert (guard["guard"], guard["changes"]) == ({"index": 1, "reason": "missing", "key_base64": "YQo="}, [])
     assert changes(lab, first + 1, "--until", first + 1, node=2) == [add]
     assert changes(lab, first + 3) == []
     assert f"ends at write {first + 2}" in refusal(lab, "changes", "--from", first + 4)
     text = on(lab, "changes", "--from", first).stdout.splitlines()
-    assert text[2] == f'{first + 2} {guard["time"]} "desk"#2 by "{guard["user"]}" guard 1 missing'
+    assert text[2] == rf'{first + 2} {guard["time"]} "desk"#2 by "{guard["user"]}" guard 1 missing "a\x0a"'
     assert text[0].endswith(rf' - by "uid {os.geteuid()}" put "a\x0a" 0')
 
     lab.converge(first + 2)

@@ -60,3 +60,9 @@ def test_a_bound_needs_the_right_to_read_it(connect):  # noqa: F811
         assert blind.execute_command(f"WRITE {verb} exposure:7 0 limit:7 0")
         require_forbidden(blind, f"WRITE {verb} exposure:7 0 limit:8 0")
         require_forbidden(blind, f"WRITE {verb} limit:8 0 limit:7 0")
+    assert blind.execute_command(*ticketed(blind, *"ADDKEY exposure:7 0 limit:7 0 1".split()))
+    for clauses in ("ADDKEY exposure:7 0 limit:8 0 1", "ADDKEY exposure:7 0 limit:7 0 1 OVER limit:8 0",
+                    "ADDKEY limit:7 0 exposure:7 0 1", "IF 1 EXISTS limit:8 REMOVE exposure:7",
+                    "IF 1 ABSENT limit:7 REMOVE limit:7", "RECENT limit:8 0 1"):
+        with pytest.raises(redis.exceptions.NoPermissionError, match="may not"):
+            blind.execute_command(*ticketed(blind, *clauses.split()))

@@ -55,6 +55,7 @@ bool Framing::take_applied(std::string_view& bytes, Reply& reply, const Channel&
   reply.type = Reply::Type::applied;
   reply.text = {};
   reply.sequence = run_.first++;
+  reply.skipped_ifs = run_.skipped;
   ++to_take_;
   if (--run_.count == 0) bytes.remove_prefix(sizeof run_);
   return true;

@@ -200,7 +200,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
         primary_.emplace(cluster_.connect_to_primary(limit));
         primary_->set_timeout(Duration::max());  // on_silence() has the limit.
       }
-      ask_primary(lock, {"CLIENT", "GUARDSEQ"});
+      ask_primary(lock, {"CLIENT", "EXPLAIN"});
       check_move(lock);
     } catch (const ConnectionLost& error) {
       disconnect();

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/types.hpp"
+#include "client/explanation.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -27,8 +28,13 @@ Outcome Lane::take() {
 }
 
 Answer::Answer(const Reply& reply) {
-  if (!reply.is_error()) {
+  if (reply.type == Reply::Type::array) {  // The receipt of a write that skipped.
+    if (reply.items.size() != 2) malformed();
+    outcome.sequence = reply.number_at(0);
+    outcome.skipped_ifs = reply.number_at(1);
+  } else if (!reply.is_error()) {
     outcome.sequence = reply.number();
+    if (reply.type == Reply::Type::applied) outcome.skipped_ifs = reply.skipped_ifs;
   } else if (reply.is_error("GUARD")) {
     // The node's index counts the ONCE clause, which fails only if the whole write was dropped.
     const std::uint64_t index = parse_number(reply.word(1));
@@ -36,7 +42,8 @@ Answer::Answer(const Reply& reply) {
       malformed();
     outcome = {.status = Status::guard_failed,
                .clause = static_cast<std::uint32_t>(index == 0 ? 0 : index - 1),
-               .reason = std::string(reply.word(2))};
+               .reason = std::string(reply.word(2)),
+               .explanation = parse_explanation(reply.text)};
     if (!reply.word(3).empty() && !reply.word(3).starts_with('(')) decided_at = parse_number(reply.word(3));
     if (decided_at > kMaxSequence) malformed();
   } else {

@@ -50,7 +50,9 @@ struct Reply {
   std::string_view text;                               // Of all but an array. An error starts with its code.
   std::vector<std::optional<std::string_view>> items;  // Of an array. Integers come as their digits.
   std::vector<Type> item_types;
-  std::uint64_t sequence = 0;  // If it is `applied`.
+  // If it is `applied`.
+  std::uint64_t sequence = 0;
+  std::uint32_t skipped_ifs = 0;
 
   bool is_error() const { return type == Type::error; }
   bool is_discarded() const { return is_error("DISCARDED") || (is_error("ERR") && word(1) == "DISCARDED"); }

@@ -179,6 +179,26 @@ Write& Write::unchanged(std::string_view key, SequenceNumber sequence) {
 
 Write& Write::absent(std::string_view key) { return clause(Code::absent, key); }
 
+Write& Write::exists(std::string_view key) { return clause(Code::exists, key); }
+
+Write& Write::recent(std::string_view key, std::string_view field, std::chrono::microseconds age) {
+  return clause(Code::recent, key, NameOrOffset{field}, age.count());
+}
+
+Write& Write::only_if(std::uint32_t count) { return clause(Code::branch, count); }
+
+Write& Write::add_key(std::string_view key, std::string_view field, std::string_view source,
+                      std::string_view source_field, std::int64_t times) {
+  return clause(Code::add_key, key, NameOrOffset{field}, source, NameOrOffset{source_field}, times);
+}
+
+Write& Write::add_key(std::string_view key, std::string_view field, std::string_view source,
+                      std::string_view source_field, std::int64_t times, std::string_view over,
+                      std::string_view over_field) {
+  return clause(Code::add_key, key, NameOrOffset{field}, source, NameOrOffset{source_field}, times,
+                Code::over, over, NameOrOffset{over_field});
+}
+
 Write& Write::clauses(std::span<const std::string_view> words) {
   std::size_t most = binary::kMostFraming;
   for (const std::string_view word : words) most += most_bytes(word);

@@ -49,6 +49,8 @@ final class Library {
       long write, int verb, byte[] key, long keySize, int offset, long number, byte[] bytes, long size);
   static native int tidecast_write_fields(long write, int verb, byte[] key, long keySize, long values, long count);
   static native int tidecast_write_bound(long write, int verb, long field, long bound);
+  static native int tidecast_write_add_key(long write, long field, long source, long times, long over);
+  static native int tidecast_write_only_if(long write, int count);
   static native int tidecast_write_unchanged(long write, byte[] key, long keySize, long[] sequence);
 
   static native long tidecast_client_open(Pointer options);

@@ -1,12 +1,14 @@
 package tidecast;
 
+import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Clauses that run in order, all or none. Keys are sent as UTF-8. Close it, or clear it and use it again. */
 public final class Write extends Handle {
   private enum Verb {
     PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, ABSENT, AT_MOST_KEY, AT_LEAST_KEY,
-    PUT_INT, DEFAULT_INT, PATCH_INT
+    PUT_INT, DEFAULT_INT, PATCH_INT, EXISTS, RECENT
   }
 
   // A direct buffer costs too much to have one for each Write.
@@ -32,6 +34,17 @@ public final class Write extends Handle {
 
   public Write add(String key, String field, long number) {
     return fields(Verb.ADD, key, FieldValue.of(field, number));
+  }
+
+  /** Adds what a field of source holds, multiplied by times. */
+  public Write addKey(String key, String field, String source, String sourceField, long times) {
+    return product(times, new Field(key, field), new Field(source, sourceField));
+  }
+
+  /** The same, divided by a field of over, and rounded towards zero. */
+  public Write addKey(
+      String key, String field, String source, String sourceField, long times, String over, String overField) {
+    return product(times, new Field(key, field), new Field(source, sourceField), new Field(over, overField));
   }
 
   public Write atMost(String key, String field, long number) {
@@ -125,6 +138,21 @@ public final class Write extends Handle {
     return clause(Verb.ABSENT, key, 0, 0, null);
   }
 
+  public Write exists(String key) {
+    return clause(Verb.EXISTS, key, 0, 0, null);
+  }
+
+  /** The field holds microseconds since 1970, and is no older than that when the primary decides the write. */
+  public Write recent(String key, String field, Duration age) {
+    return fields(Verb.RECENT, key, FieldValue.of(field, TimeUnit.MICROSECONDS.convert(age)));
+  }
+
+  /** A guard must follow. Unless that holds, so many changes after it are skipped, and the write goes on. */
+  public synchronized Write onlyIf(int count) {
+    Library.number(Library.tidecast_write_only_if(address(), count));
+    return this;
+  }
+
   public synchronized Write clear() {
     Library.tidecast_write_clear(address());
     return this;
@@ -156,12 +184,27 @@ public final class Write extends Handle {
   }
 
   private synchronized Write bound(Verb verb, Field field, Field bound) {
-    byte[][] words = Field.words(field, bound);
-    Structs structs = STRUCTS.get();
-    long first = structs.begin(2 * Structs.FIELD, Structs.size(words));
-    structs.bytes(words[0]).pointer(words[1]).bytes(words[2]).pointer(words[3]);
+    long first = layOut(field, bound);
     Library.number(Library.tidecast_write_bound(address(), verb.ordinal(), first, first + Structs.FIELD));
     return this;
+  }
+
+  private synchronized Write product(long times, Field... fields) {
+    long first = layOut(fields);
+    long over = fields.length > 2 ? first + 2 * Structs.FIELD : 0;
+    Library.number(Library.tidecast_write_add_key(address(), first, first + Structs.FIELD, times, over));
+    return this;
+  }
+
+  /** Returns the address of the first tidecast_field. */
+  private static long layOut(Field... fields) {
+    byte[][] words = Field.words(fields);
+    Structs structs = STRUCTS.get();
+    long first = structs.begin(fields.length * Structs.FIELD, Structs.size(words));
+    for (int at = 0; at < words.length; at += 2) {
+      structs.bytes(words[at]).pointer(words[at + 1]);
+    }
+    return first;
   }
 
   @Override

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <map>
 
@@ -95,6 +96,19 @@ Ref to_page(PyObject* type, const GroupPage& page, std::span<const Record> recor
   return with_age(named_tuple(type, page.sequence, std::move(members), page.cursor), page.age_us);
 }
 
+Ref to_explanation(const Explanation& from) {
+  return named_tuple(classes.explanation, from.key, to_text(from.found.name), from.found, from.bound,
+                     from.bound_key, to_text(from.bound.name));
+}
+
+// A tuple of those of its bits that are set.
+Ref to_places(std::uint32_t bits) {
+  Ref places(PyTuple_New(std::popcount(bits)));
+  for (Py_ssize_t at = 0; bits != 0; bits &= bits - 1)
+    PyTuple_SetItem(places.get(), at++, to_python(std::int64_t{std::countr_zero(bits)}).release());
+  return places;
+}
+
 }  // namespace
 
 void Classes::adopt(PyObject* names) {
@@ -120,6 +134,7 @@ void Classes::adopt(PyObject* names) {
              .record_reading = named("RecordReading"),
              .record_page = named("RecordPage"),
              .refusal = named("Refusal"),
+             .explanation = named("Explanation"),
              .statuses = members("Status"),
              .kinds = members("Kind")};
 }
@@ -206,9 +221,14 @@ Ref to_python(SequenceNumber number) {
 }
 
 Ref to_python(const Outcome& outcome) {
-  return named_tuple(classes.outcome, member(classes.statuses, outcome.status), outcome.request,
-                     outcome ? outcome.sequence : SequenceNumber(), std::uint64_t{outcome.clause},
-                     to_reason(outcome.reason));
+  Ref made = named_tuple(classes.outcome, member(classes.statuses, outcome.status), outcome.request,
+                         outcome ? outcome.sequence : SequenceNumber(), std::uint64_t{outcome.clause},
+                         to_reason(outcome.reason));
+  if (outcome.explanation)
+    check(PyObject_SetAttrString(made.get(), "explanation", to_explanation(*outcome.explanation).get()));
+  if (outcome.skipped_ifs != 0)
+    check(PyObject_SetAttrString(made.get(), "skipped_ifs", to_places(outcome.skipped_ifs).get()));
+  return made;
 }
 
 Ref to_python(const Reading& reading) {

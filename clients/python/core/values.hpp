@@ -18,7 +18,7 @@ struct Classes {
 
   PyObject *error, *unavailable, *discarded, *not_applied, *fenced, *in_doubt, *refused, *feed_broken;
   PyObject *sequence_number, *reading, *group_page, *outcome, *change, *update, *change_event, *update_event;
-  PyObject *field_reading, *record_reading, *record_page, *refusal;
+  PyObject *field_reading, *record_reading, *record_page, *refusal, *explanation;
   PyObject *statuses, *kinds;  // Tuples, in the order of C++'s values.
 };
 inline Classes classes;

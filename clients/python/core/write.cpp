@@ -36,6 +36,23 @@ Write& equals(Write& write, std::string_view key, PyObject* field, PyObject* val
                               : write.equals(key, name.word, arguments.as<std::string_view>(value));
 }
 
+Write& add_key(Write& write, std::string_view key, const Place& field, std::string_view source,
+               const Place& source_field, std::int64_t times) {
+  return write.add_key(key, field.word, source, source_field.word, times);
+}
+
+Write& add_key_over(Write& write, std::string_view key, const Place& field, std::string_view source,
+                    const Place& source_field, std::int64_t times, std::string_view over,
+                    const Place& over_field) {
+  return write.add_key(key, field.word, source, source_field.word, times, over, over_field.word);
+}
+
+// Elsewhere None is for ever, but here it must not switch a guard off.
+Write& recent(Write& write, std::string_view key, const Place& field, PyObject* seconds) {
+  if (seconds == Py_None) raise(PyExc_TypeError, "recent() needs a number of seconds");
+  return write.recent(key, field.word, Arguments().as<std::chrono::microseconds>(seconds));
+}
+
 PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* named) {
   return or_null([&] {
     if (type == Object<Write>::type && (PyTuple_Size(arguments) > 0 || (named && PyDict_Size(named) > 0)))
@@ -66,6 +83,11 @@ void add_write(PyObject* module) {
       .def<equals>("equals(key, field, value)")
       .def<&Write::unchanged>("unchanged(key, sequence)")
       .def<&Write::absent>("absent(key)")
+      .def<&Write::exists>("exists(key)")
+      .def<recent>("recent(key, field, seconds)")
+      .def<&Write::only_if>("only_if(count)")
+      .def<add_key>("add_key(key, field, source, source_field, times)")
+      .def<add_key_over>("add_key_over(key, field, source, source_field, times, over, over_field)")
       .add_to(module, "tidecast.Write", construct);
 }
 

@@ -7,13 +7,13 @@ from ._core import Write
 from .client import Client
 from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, Refusal, Refused, Unavailable
 from .feed import ChangeFeed, ValueFeed
-from .results import (Change, ChangeEvent, FieldReading, GroupPage, Kind, Outcome, Reading, Record,
-                      RecordPage, RecordReading, SequenceNumber, Status, Update, UpdateEvent)
+from .results import (Change, ChangeEvent, Explanation, FieldReading, GroupPage, Kind, Outcome, Reading,
+                      Record, RecordPage, RecordReading, SequenceNumber, Status, Update, UpdateEvent)
 from .sources import Mirror, Reader
 
-__all__ = ["Change", "ChangeEvent", "ChangeFeed", "Client", "Discarded", "Error", "FeedBroken", "Fenced",
-           "FieldReading", "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome", "Reader",
-           "Reading", "Record", "RecordPage", "RecordReading", "Refusal", "Refused", "SequenceNumber",
-           "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write"]
+__all__ = ["Change", "ChangeEvent", "ChangeFeed", "Client", "Discarded", "Error", "Explanation", "FeedBroken",
+           "Fenced", "FieldReading", "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome",
+           "Reader", "Reading", "Record", "RecordPage", "RecordReading", "Refusal", "Refused",
+           "SequenceNumber", "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write"]
 
 _core.adopt(globals())

@@ -22,6 +22,12 @@ class Write:
     def patch_int(self, key: Data, field: str | int, number: int) -> Write:
         """Here and below, an INT field's exact offset may stand for its name."""
     def add(self, key: Data, field: str | int, delta: int) -> Write: ...
+    def add_key(self, key: Data, field: str | int, source: Data, source_field: str | int,
+                times: int) -> Write:
+        """Adds what a field of `source` holds, multiplied by `times`."""
+    def add_key_over(self, key: Data, field: str | int, source: Data, source_field: str | int, times: int,
+                     over: Data, over_field: str | int) -> Write:
+        """The same, divided by a field of `over`, and rounded towards zero."""
     def put(self, key: Data, value: Data) -> Write:
         """This and the next two are for keys with no layout. A patch may also lie within a BYTES field."""
     def put_default(self, key: Data, value: Data) -> Write: ...
@@ -36,6 +42,11 @@ class Write:
         """Compares a named field, or up to 64 bytes at an offset."""
     def unchanged(self, key: Data, sequence: int) -> Write: ...
     def absent(self, key: Data) -> Write: ...
+    def exists(self, key: Data) -> Write: ...
+    def recent(self, key: Data, field: str | int, seconds: float) -> Write:
+        """The field holds microseconds since 1970, and is no older than that when the write is decided."""
+    def only_if(self, count: int) -> Write:
+        """A guard must follow. Unless that holds, so many changes after it are skipped."""
 
 class Source:
     def read(self, keys: Iterable[Data], after: int) -> Reading: ...

@@ -49,14 +49,30 @@ class Status(enum.Enum):
 _APPLIED = Status.APPLIED  # An enum's members are slow to look up.
 
 
-class Outcome(NamedTuple):
-    """True if the write was applied."""
+class Explanation(NamedTuple):
+    """What a failed clause was looking at."""
 
+    key: bytes
+    field: str  # Its name, the digits of an offset, or empty.
+    found: int | str | bytes | None  # This and the next are None unless a comparison failed.
+    bound: int | str | bytes | None
+    bound_key: bytes | None  # If the bound was a stored one.
+    bound_field: str
+
+
+class _Outcome(NamedTuple):
     status: Status
     request: int = 0  # Its number among this client's writes.
     sequence: SequenceNumber = SequenceNumber()  # When applied.
     clause: int = 0  # Which guard failed, counting the Write's clauses from 0.
     reason: str = ""  # For a guard, one word such as "limit" or "missing".
+
+
+class Outcome(_Outcome):
+    """True if the write was applied. The two below are no items of the tuple."""
+
+    explanation: Explanation | None = None  # For a guard, unless the reply to its first copy was lost.
+    skipped_ifs: tuple[int, ...] = ()  # When applied: which of the write's only_if() skipped, from 0.
 
     def __bool__(self) -> bool:
         return self.status is _APPLIED

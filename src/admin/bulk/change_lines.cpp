@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/cluster_id.hpp"
+#include "base/explained_words.hpp"
 #include "base/integer.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/json_lines.hpp"
@@ -112,7 +113,37 @@ class Values {
   std::map<std::string, Value> changed_;
 };
 
-void append_text(std::string& to, const writes::Write& write, std::span<const Shown> shown) {
+// What a failed guard found, and its bound.
+using Operands = std::array<writes::Operand, 2>;
+
+void append_text(std::string& to, const Operands& operands) {
+  for (const writes::Operand& operand : operands) {
+    const auto& [key, field, value] = operand;
+    if (value && &operand == &operands[1]) to += " bound";
+    if (key) to.append(" ").append(quote(*key));
+    if (!field.empty() || value) to.append(" ").append(field);
+    if (!value) continue;
+    if (!field.empty()) to += '=';
+    to += value->type == layouts::Type::integer ? std::to_string(value->number) : quote(value->bytes);
+  }
+}
+
+void append_json(std::string& to, const Operands& operands) {
+  for (std::size_t side = 0; side < operands.size(); ++side) {
+    const auto& [key, field, value] = operands[side];
+    const explained::Names& names = explained::kNames[side];
+    if (key) append_json_field(to += ',', names.key, *key);
+    if (!field.empty()) append_json_field(to += ',', names.field, field);
+    if (value && value->type == layouts::Type::integer) {
+      to += fmt::format(R"(,"{}":{})", names.number, value->number);
+    } else if (value) {
+      append_json_field(to += ',', names.number, value->bytes);
+    }
+  }
+}
+
+void append_text(std::string& to, const writes::Write& write, const Operands& operands,
+                 std::span<const Shown> shown) {
   if (write.once) {
     to.append(" ").append(quote(write.once->client)).append("#").append(std::to_string(write.once->request));
   } else {
@@ -120,6 +151,7 @@ void append_text(std::string& to, const writes::Write& write, std::span<const Sh
   }
   if (!write.user.empty()) to.append(" by ").append(quote(write.user));
   if (failed(write)) to += fmt::format(" guard {} {}", write.once->clause, writes::name(write.once->reason));
+  append_text(to, operands);
   for (const auto& [change, layout, values] : shown) {
     to.append(" ").append(name_of(change)).append(" ").append(quote(change.key));
     if (values) {
@@ -133,15 +165,18 @@ void append_text(std::string& to, const writes::Write& write, std::span<const Sh
   }
 }
 
-void append_json(std::string& to, const writes::Write& write, std::span<const Shown> shown) {
+void append_json(std::string& to, const writes::Write& write, const Operands& operands,
+                 std::span<const Shown> shown) {
   if (!write.user.empty()) append_json_field(to += ',', "user", write.user);
   if (write.once) {
     append_json_field(to += ',', "client", write.once->client);
     to.append(R"(,"request":)").append(std::to_string(write.once->request));
   }
   if (failed(write)) {
-    to += fmt::format(R"(,"guard":{{"index":{},"reason":"{}"}})", write.once->clause,
+    to += fmt::format(R"(,"guard":{{"index":{},"reason":"{}")", write.once->clause,
                       writes::name(write.once->reason));
+    append_json(to, operands);
+    to += '}';
   }
   to += R"(,"changes":[)";
   for (const auto& [change, layout, values] : shown) {
@@ -224,9 +259,19 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
                        values && !is_left_out && !change.names_client() ? std::optional(values->apply(change))
                                                                         : std::nullopt});
     }
-    if (write.sequence < from || write.sequence > until || (shown.empty() && !filter.is_open())) return;
+    Operands operands;
+    if (failed(write) && write.explanation) {
+      operands = operands_of(*write.explanation,
+                             [&](std::string_view key) { return history.of(key, write.sequence); });
+    }
+    const auto is_admitted = [&](const writes::Operand& each) {
+      return each.key && style.filter.admits(*each.key);
+    };
+    if (write.sequence < from || write.sequence > until ||
+        (shown.empty() && !filter.is_open() && std::ranges::none_of(operands, is_admitted)))
+      return;
     append_line(write.sequence, [&] {
-      (as_json ? append_json : append_text)(to, write, shown);
+      style.as_json ? append_json(to, write, operands, shown) : append_text(to, write, operands, shown);
       if (doubts.last_sure(write.sequence) < write.sequence)
         to += as_json ? R"(,"seq_discarded":true)" : " seq_discarded";
       if (is_left_out) to += as_json ? R"(,"left_out":true)" : " left_out";

@@ -33,7 +33,8 @@ using Marker = std::function<std::optional<Mark>(const writes::Write&)>;
 
 struct LineStyle {
   Sequence from, until;  // Writes outside these are left out. An opening is shown if it uses any of them.
-  KeyFilter filter;      // Unless it is open, so are other keys, and writes that change none that it admits.
+  KeyFilter filter;  // Unless it is open, so are other keys, and writes that neither change nor fail on one
+                     // that it admits.
   bool as_json = false;
   const table::Table* before = nullptr;  // The state before the record. With it, changes show whole values.
   disk::Doubts doubts;

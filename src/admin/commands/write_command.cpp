@@ -5,6 +5,7 @@
 #include "base/say.hpp"
 #include "bulk/declarations.hpp"
 #include "bulk/primary.hpp"
+#include "bulk/text.hpp"
 #include "cli/command.hpp"
 #include "cli/server_options.hpp"
 #include "words_option.hpp"
@@ -37,17 +38,33 @@ Outcome learn_outcome(Client& client, Words clauses) {
   }
 }
 
+std::string describe(std::optional<std::string_view> key, const FieldValue& value) {
+  const std::string place =
+      key ? fmt::format("{}{}{}", bulk::quote(*key), value.name.empty() ? "" : " ", value.name) : "";
+  if (!value) return place;
+  return (key ? place + " = " : "") +
+         (value.type == FieldValue::Type::integer ? std::to_string(value.number) : bulk::quote(value.data));
+}
+
+std::string describe(const Explanation* why) {
+  if (!why) return "";
+  return ", at " + describe(why->key, why->found) +
+         (why->bound ? ", against " + describe(why->bound_key, why->bound) : "");
+}
+
 // Returns the exit status.
 int report(const Outcome& outcome, const std::string& name) {
   using enum Outcome::Status;
   if (outcome.status == applied) {
     fmt::print("Applied as write {}.\n", outcome.sequence.value);
+    for (std::uint32_t bits = outcome.skipped_ifs; bits != 0; bits &= bits - 1)
+      fmt::print("IF {}, counting from 0, skipped its clauses.\n", std::countr_zero(bits));
     std::fflush(stdout);
     return 0;
   }
   if (outcome.status == guard_failed && outcome.reason != "dropped") {
-    say("tidecast: nothing was applied, since clause {} failed, counting from 0: {}\n", outcome.clause,
-        outcome.reason);
+    say("tidecast: nothing was applied, since clause {} failed, counting from 0: {}{}\n", outcome.clause,
+        outcome.reason, describe(outcome.explanation.get()));
     return kGuardFailed;
   }
   if (outcome.status == unknown || outcome.status == fenced) {

@@ -54,6 +54,7 @@ struct Beacon {
 struct Echo {
   Epoch epoch;
   std::uint64_t number = 0;
+  std::int64_t unix_ns = 0;  // The sender's date.
 };
 
 // How a node hears the voters. It is part of the node's probe.

@@ -21,7 +21,8 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   context_.handicaps.on_beacon(now, sender, beacon.access);
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
   if (beacon.is_copy) return;
-  context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
+  context_.send(sender, frame::Kind::echo,
+                health::Echo{beacon.epoch, beacon.number, context_.host.unix_ns()});
   if (beacon.primary != sender) return;
   wait_.inherit(beacon.epoch, beacon.waits);
   note_pace(beacon);
@@ -45,6 +46,11 @@ void HealthCheck::plead(Epoch epoch, std::optional<NodeId> successor) {
 void HealthCheck::on_submit(Instant now, const std::optional<Ticket>& ticket) {
   if (!write_) write_ = Write{now};
   if (!write_->ticket) write_ = Write{write_->offered, now, ticket};
+}
+
+writes::Date HealthCheck::date(Instant now) {
+  const std::optional<Duration> lead = dates_.trusted_lead(now, context_.host.unix_ns());
+  return lead ? writes::Date{Clock::now, *lead} : writes::Date{};
 }
 
 void HealthCheck::on_report(Instant now, const Report& report, Primary& primary) {
@@ -124,6 +130,8 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   next_beacon_ = Instant((number + 1) * interval);
   if (!role.is_member) return;
   trial_commits_.on_sent(number);
+  dates_.on_beacon_sent(now, number);
+  dates_.trusted_lead(now, context_.host.unix_ns());
   if (role.primary) wait_.lead(now, role.epoch);
   if (role.heard) roll_.recount(now - context_.timers().report_life());
   beacons_sent_++;

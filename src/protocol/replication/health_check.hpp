@@ -6,6 +6,7 @@
 #include "health/refusal_meter.hpp"
 #include "health/trial_commits.hpp"
 #include "replication/census.hpp"
+#include "replication/date_check.hpp"
 #include "replication/primary.hpp"
 
 namespace tidecast::replication {
@@ -37,6 +38,7 @@ class HealthCheck {
   void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail);
   void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
     trial_commits_.on_echo(now, sender, echo.number);
+    dates_.on_echo(now, sender, echo.number, echo.unix_ns);
     unechoed_[sender] = 0;
   }
   // As this node stands at its primary's call.
@@ -58,6 +60,8 @@ class HealthCheck {
 
   // What the last primary held its writers to, in bytes a second. Zero if it had no pace.
   std::uint64_t last_pace() const { return last_pace_.second; }
+  // For a batch that reads it.
+  writes::Date date(Instant now);
   Instant last_beacon(NodeId voter) const { return voters_[voter].when; }
   const health::Beacon& beacon_of(NodeId voter) const { return voters_[voter].beacon; }
   health::Hearing hearing() const { return listener_.hearing(); }
@@ -100,6 +104,7 @@ class HealthCheck {
   std::optional<Duration> checkpoint_sync_;
   Duration last_checkpoint_sync_{};
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
+  DateCheck dates_;
   health::RefusalMeter refusals_;
   Instant last_served_ = Instant::min();
   health::Roll& roll_ = context_.roll;

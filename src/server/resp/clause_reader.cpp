@@ -44,6 +44,7 @@ std::string_view ClauseReader::long_bytes(std::string_view rest, char clause) {
 }
 
 void ClauseReader::refuse_clause(std::string_view rest, std::size_t index) {
+  if (static_cast<Code>(rest[0]) == Code::over) fail("ERR OVER must follow ADDKEY, as its last part");
   fail("ERR unknown clause {} at index {}", quote(bytes_at(rest).value_or(rest.substr(0, 1))), index);
 }
 

@@ -35,6 +35,13 @@ class ClauseReader {
     refuse_clause({clause_, end_}, index);
   }
 
+  // Goes on with a part that the clause need not have.
+  [[gnu::always_inline]] bool takes(binary::Code part) {
+    const bool has_it = !is_at_end() && static_cast<binary::Code>(*at_) == part;
+    at_ += has_it;
+    return has_it;
+  }
+
   [[gnu::always_inline]] Word word() {
     if (end_ - at_ > 8 && static_cast<binary::Code>(*at_) == binary::Code::number) {
       at_ += 9;

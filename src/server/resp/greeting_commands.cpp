@@ -131,6 +131,10 @@ Wait Session::client(Words words) {
     replies_.numbers_guards = true;
     return reply_ok();
   }
+  if (is(words[1], "EXPLAIN") && words.size() == 2) {
+    replies_.numbers_guards = replies_.explains = true;
+    return reply_ok();
+  }
   if (is(words[1], "GETNAME") && words.size() == 2) {
     name_.empty() ? replies_.next().nil() : replies_.next().bulk(name_);
   } else if (is(words[1], "ID") && words.size() == 2) {
@@ -141,8 +145,8 @@ Wait Session::client(Words words) {
     for (const std::string& prefix : scope_.writable) out.bulk(prefix);
   } else {
     fail(
-        "ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, RAW, AGES, GUARDSEQ or "
-        "WRITABLE",
+        "ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, RAW, AGES, GUARDSEQ, "
+        "EXPLAIN or WRITABLE",
         quote(words[1]));
   }
   return Wait::nothing;

@@ -2,7 +2,9 @@
 
 #include "base/binary_frames.hpp"
 #include "base/error.hpp"
+#include "base/explained_words.hpp"
 #include "resp/sequence_word.hpp"
+#include "writes/change_decoder.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -44,6 +46,31 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
   }
 }
 
+// Takes the next of the batch's explanations. Every key in it is one that the write named, and so one that
+// its login may read.
+std::string explain(writes::ItemReader& items, const WriteBatch& batch) {
+  const writes::Explanation explanation = items.explanation(items.number<std::uint32_t>());
+  if (!items.ok()) return {};
+  const auto operands = operands_of(explanation, [&](std::string_view key) {
+    const layouts::Layout* const layout = batch.basis.layouts ? batch.basis.layouts->of_key(key) : nullptr;
+    return layout && layout->is_active ? layout : nullptr;
+  });
+  std::string words;
+  for (std::size_t side = 0; side < operands.size(); ++side) {
+    const auto& [key, field, value] = operands[side];
+    const explained::Names& names = explained::kNames[side];
+    if (key) explained::append(words, names.key, *key);
+    if (!field.empty()) explained::append(words, names.field, field);
+    if (!value) continue;
+    if (value->type == layouts::Type::integer) {
+      explained::append(words, names.number, std::to_string(value->number));
+    } else {
+      explained::append(words, value->type == layouts::Type::text ? names.text : names.bytes, value->bytes);
+    }
+  }
+  return words;
+}
+
 }  // namespace
 
 void Replies::append_sum(ByteQueue& queue, std::size_t reply_bytes, std::uint32_t tag) {
@@ -74,6 +101,7 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
   require(batch.outcomes.size() == batch.count, "a batch is answered with one outcome for each request");
   Encoder out(ready_, resp3);
   std::size_t failed_guards = 0;
+  writes::ItemReader explanations(batch.explanations);
   for (std::size_t at = 0; at < batch.count; ++at) {
     const writes::Outcome& outcome = batch.outcomes[at];
     const Form form = reach_next_place();
@@ -85,10 +113,11 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
     if (outcome.status != writes::Status::done) {
       failed_guards += outcome.status == writes::Status::guard;
       if (!is_internal(outcome.status))
-        out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards));
+        out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards) +
+                  (explains && outcome.is_explained ? explain(explanations, batch) : ""));
     } else {
       if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
-      form.elements > 0 ? encode_parts(form, outcome.number, out) : out.integer(outcome.number);
+      form.elements > 0 ? encode_parts(form, outcome, out) : encode_applied(outcome, out);
     }
     if (tag_to_fill_) append_sum(ready_, ready_.size() - before, (*tag_to_fill_)++);
     if (form.elements > 0) marks_.consume(form.elements * sizeof(std::uint16_t));
@@ -100,16 +129,18 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
 
 // For the first outcome, whose place has been reached, and all that follow from it. Returns their count.
 std::size_t Replies::put_run(std::span<const writes::Outcome> outcomes) {
-  binary::Run run{.count = 1, .first = outcomes[0].number};
+  const std::uint64_t first = outcomes[0].number;
+  const std::uint16_t skipped = outcomes[0].skipped;
+  binary::Run run{.count = 1, .first = first, .skipped = skipped};
   const auto most = std::min<std::uint64_t>({outcomes.size(), next_marked() - answered_ + 1, UINT16_MAX});
   while (run.count < most && outcomes[run.count].status == writes::Status::done &&
-         outcomes[run.count].number == run.first + run.count)
+         outcomes[run.count].number == first + run.count && outcomes[run.count].skipped == skipped)
     ++run.count;
   run.check = run.check_for(*tag_to_fill_);
   ready_.append(to_text(bytes_of(run)));
   *tag_to_fill_ += run.count;
   answered_ += run.count - 1;
-  last_written_ = std::max(last_written_, run.first + run.count - 1);
+  last_written_ = std::max(last_written_, first + run.count - 1);
   return run.count;
 }
 
@@ -117,10 +148,18 @@ std::uint64_t Replies::next_marked() const {
   return marks_.empty() ? asked_ : load<Mark>(to_bytes(marks_.view()).data()).request;
 }
 
-void Replies::encode_parts(Form form, std::uint64_t sequence, Encoder out) const {
+void Replies::encode_applied(const writes::Outcome& outcome, Encoder out) const {
+  if (outcome.skipped == 0 || !explains) return out.integer(outcome.number);
+  out.array(2);
+  out.integer(outcome.number);
+  out.integer(outcome.skipped);
+}
+
+void Replies::encode_parts(Form form, const writes::Outcome& outcome, Encoder out) const {
   out.array(form.elements);
   Bytes parts = to_bytes(marks_.view()).first(form.elements * sizeof(std::uint16_t));
-  while (const auto part = take<std::uint16_t>(parts)) *part == 0 ? out.status("OK") : out.integer(sequence);
+  while (const auto part = take<std::uint16_t>(parts))
+    *part == 0 ? out.status("OK") : encode_applied(outcome, out);
 }
 
 Replies::Form Replies::reach_next_place() {

@@ -56,6 +56,7 @@ class Replies {
 
   bool resp3 = false;
   bool numbers_guards = false;  // CLIENT GUARDSEQ
+  bool explains = false;        // CLIENT EXPLAIN
 
  private:
   // How an outcome is shown: as one sequence number, unless one of these says otherwise.
@@ -75,7 +76,8 @@ class Replies {
 
   static void append_sum(ByteQueue& queue, std::size_t reply_bytes, std::uint32_t tag);
   void keep_place(Form form, std::span<const std::uint16_t> parts);
-  void encode_parts(Form form, std::uint64_t sequence, Encoder out) const;
+  void encode_applied(const writes::Outcome& outcome, Encoder out) const;
+  void encode_parts(Form form, const writes::Outcome& outcome, Encoder out) const;
   std::size_t put_run(std::span<const writes::Outcome> outcomes);
   std::uint64_t next_marked() const;
   Form reach_next_place();

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/integer.hpp"
+#include "resp/branches.hpp"
 #include "resp/parser.hpp"
 #include "writes/write_encoder.hpp"
 
@@ -29,7 +30,7 @@ constexpr std::size_t kMaxForgets = 16;
 }
 
 [[gnu::always_inline]] inline void check_scope(const writes::Clause& clause, const Scope& scope) {
-  if (clause.verb <= Verb::add) {
+  if (writes::may_change(clause.verb)) {
     scope.check_write(clause.key);
   } else if (writes::names_client(clause.verb)) {
     scope.check_name(clause.key);
@@ -54,7 +55,7 @@ constexpr std::size_t kMaxForgets = 16;
     fail("ERR too many FORGET clauses: the limit is {} in a write", kMaxForgets);
   }
   if (clause.verb == Verb::equals) WriteTally::check_equals(clause.bytes.size());
-  if (clause.verb != Verb::load) tally.add_clause();
+  if (!writes::is_prefix(clause.verb)) tally.add_clause();
   tally.add_bytes(clause.key.size() + clause.bytes.size());
 }
 
@@ -73,9 +74,9 @@ constexpr std::size_t kMaxForgets = 16;
   return {once.start(), once.end()};
 }
 
-// Each clause may come with a load, and so may the one that is too many. A record is made before it is
+// Each clause may come with two loads, and so may the one that is too many. A record is made before it is
 // counted.
-constexpr std::size_t kMostEncoded = 2 * kMaxClauses + 1;
+constexpr std::size_t kMostEncoded = 3 * kMaxClauses + 2 + writes::kMaxBranches;
 constexpr std::size_t kRoomBytes =
     kMaxWriteBytes + kMaxValueBytes + kMostEncoded * writes::WriteEncoder::kMostFraming;
 
@@ -84,8 +85,9 @@ constexpr std::size_t kRoomBytes =
 // What is left of a write's binary words, and where their clauses go.
 //
 // A ONCE write's hash depends on its words alone, so that a copy matches its receipt under any layouts. For
-// the same reason a write is taken to its end after the layouts have refused it. If it names a field, the
-// hash is that of its binary words. Otherwise it is the one that earlier releases gave it.
+// the same reason a write is taken to its end after the layouts have refused it. If it names a field, or has
+// a clause that 0.8.0 lacked, the hash is that of its binary words. Otherwise it is the one that earlier
+// releases gave it.
 class WriteBuilder::Build {
  public:
   Build(WriteBuilder& builder, std::string_view clauses, Tally& tally, const Scope& scope)
@@ -101,10 +103,12 @@ class WriteBuilder::Build {
   [[gnu::always_inline]] Bytes run(const binary::Head* head) {
     while (!words_.is_at_end()) take_clause();
     std::byte* const room = builder_.room_.get();
+    if (tally_.branches > 0 && rules_.refusal().empty()) [[unlikely]]
+      resolve_branches({room, encoder_.end()});
     if (lacks_book_) mark_lack_of_book(room);
-    const std::uint64_t hash = head || names_field_ ? binary::hash_of(body_) : 0;
+    const std::uint64_t hash = head || hashes_words_ ? binary::hash_of(body_) : 0;
     if (head && !head->covers({clauses_.begin(), body_.begin()}, hash)) throw Damaged();
-    const Bytes write = encoder_.finish(names_field_ ? std::optional(hash) : std::nullopt);
+    const Bytes write = encoder_.finish(hashes_words_ ? std::optional(hash) : std::nullopt);
     if (!rules_.refusal().empty()) throw Refused(rules_.refusal(), cut_to_question(room));
     for (std::byte* const clause : builder_.foreign_)
       store_at<std::int64_t>(clause + offsetof(writes::ClauseHead, number), kMaxSequence);
@@ -136,6 +140,13 @@ class WriteBuilder::Build {
       case Code::unchanged: return take_unchanged();
       case Code::absent: take_key(Verb::absent); return;
       case Code::forget: take_key(Verb::forget); return;
+      case Code::add_key: return take_product();
+      case Code::branch: return take_branch();
+      case Code::exists:
+        hashes_words_ = true;
+        take_key(Verb::exists);
+        return;
+      case Code::recent: return take_recent();
       default: words_.refuse_clause(tally_.clauses - tally_.further_fields);
     }
   }
@@ -185,6 +196,38 @@ class WriteBuilder::Build {
     add_at({.verb = verb, .key = key}, field, true);
   }
 
+  [[gnu::always_inline]] void take_product() {
+    const std::string_view key = words_.bytes();
+    const Word field = words_.word();
+    const std::string_view source = words_.bytes();
+    const Word source_field = words_.word();
+    const std::int64_t times = to_amount(words_.word());
+    hashes_words_ = true;
+    add_at({.verb = Verb::load, .key = source}, source_field, true);
+    if (words_.takes(Code::over)) {
+      const std::string_view divisor = words_.bytes();
+      add_at({.verb = Verb::load_divisor, .key = divisor}, words_.word(), true);
+    }
+    add_at({.verb = Verb::add_loaded, .key = key, .number = times}, field, true);
+  }
+
+  // Its guard is the next clause. resolve_branches() judges the two, and those that follow.
+  [[gnu::always_inline]] void take_branch() {
+    const std::int64_t count = to_number(words_.word(), "the count of an IF", 1, kMaxClauses);
+    if (++tally_.branches > writes::kMaxBranches)
+      fail("ERR too many IF clauses: the limit is {} in a write", writes::kMaxBranches);
+    hashes_words_ = true;
+    encoder_.add({.verb = Verb::branch, .number = count});
+  }
+
+  [[gnu::always_inline]] void take_recent() {
+    const std::string_view key = words_.bytes();
+    const Word field = words_.word();
+    const std::int64_t age = to_number(words_.word(), "an age in microseconds", 0, kMaxInteger);
+    hashes_words_ = true;
+    add_at({.verb = Verb::recent, .key = key, .number = age}, field, true);
+  }
+
   [[gnu::always_inline]] void take_equals() {
     const std::string_view key = words_.bytes();
     const Word field = words_.word(), value = words_.word();
@@ -208,7 +251,7 @@ class WriteBuilder::Build {
   // For a clause on an integer, or on raw bytes, at a field's name or an offset.
   [[gnu::always_inline]] void add_at(writes::Clause clause, Word field, bool is_on_integer) {
     if (is_name(field)) {
-      names_field_ = true;
+      hashes_words_ = true;
       admit(clause);
       clause.offset = is_on_integer ? rules_.integer(clause.key, field, layouts::id_of_name(field.bytes()))
                                     : rules_.raw_patch(clause.key, field.bytes(), clause.bytes.size());
@@ -257,7 +300,7 @@ class WriteBuilder::Build {
 
   // For the first so many of the builder's fields.
   [[gnu::always_inline]] void add_typed(Verb verb, std::string_view key, std::size_t count) {
-    names_field_ = true;
+    hashes_words_ = true;
     admit({.verb = verb, .key = key});
     encoder_ = rules_.add(verb, key, std::span(builder_.fields_).first(count), encoder_, tally_);
   }
@@ -287,7 +330,7 @@ class WriteBuilder::Build {
   const Scope& scope_;
   FieldRules& rules_;
   writes::WriteEncoder encoder_;
-  bool names_field_ = false;
+  bool hashes_words_ = false;
   bool lacks_book_ = false;
 };
 

@@ -26,6 +26,7 @@ struct WriteTally {
   std::size_t further_fields = 0;  // Among those, the patches of a PATCHFIELDS after its first.
   std::size_t bytes = 0;
   std::size_t forgets = 0;
+  std::size_t branches = 0;
   std::optional<std::string_view> once;  // Its client's name, valid until the builder's next call.
 };
 

@@ -99,6 +99,14 @@ class ItemReader {
                                ? narrow_hash(kBodyHash.get(word), once.body_hash.is_extended())
                                : wide_hash(kBodyHash.get(word)),
               .is_displaced = once.is_displaced};
+    } else if (kKeySize.get(word) == kKeySize.most()) {
+      const auto stem = number<std::uint32_t>();
+      check(once.request != 0 && !once.body_hash.is_narrow && stem < kExtended && kReason.get(word) == 0);
+      once = {.client = once.client,
+              .request = once.request + 1,
+              .body_hash = wide_hash(stem),
+              .is_displaced = once.is_displaced,
+              .skipped = static_cast<std::uint16_t>(kClause.get(word))};
     } else {
       once = {.client = key(word),
               .request = number<std::uint64_t>(),
@@ -107,13 +115,31 @@ class ItemReader {
               .is_displaced = is_displaced(word)};
       const auto stem = number<std::uint32_t>();
       const bool is_wide = (stem & (kWide | kExtended)) == kWide;
-      check((is_wide || stem < kWide) && once.reason <= GuardReason::too_old);
+      check((is_wide || stem < kWide) && once.reason <= GuardReason::clock);
+      if (is_wide && once.reason == GuardReason::none) once.skipped = std::exchange(once.clause, 0);
       once.body_hash =
           is_wide ? wide_hash(stem % kExtended) : narrow_hash(stem % kExtended, stem >= kExtended);
       once.paging = static_cast<Paging>(kPaging.get(stem));
       check(once.paging <= Paging::replace_narrow);
     }
-    check(once.request != 0);
+    check(once.request != 0 && once.skipped >> kMaxBranches == 0);
+  }
+
+  Explanation explanation(std::uint32_t word) {
+    using namespace format;
+    Explanation explanation{.place = {key(word)}, .has_numbers = kHasNumbers.get(word) != 0};
+    const std::size_t size = kComparedSize.get(word);
+    check(!kEndsWrite.get(word) && word >> (kComparedSize.shift + kComparedSize.bits) == 0 &&
+          (explanation.has_numbers ? size == sizeof(std::int64_t) : size <= Explanation::kMostBytes));
+    if (kHasOffset.get(word)) explanation.place.offset = number<std::uint32_t>();
+    explanation.found = to_text(bytes(size));
+    explanation.bound = to_text(bytes(size));
+    if (kHasBoundKey.get(word)) {
+      const std::size_t key_size = number<std::uint16_t>();
+      check(key_size <= kMaxKeyBytes);
+      explanation.bound_place = {to_text(bytes(key_size)), number<std::uint32_t>()};
+    }
+    return explanation;
   }
 
  private:
@@ -140,7 +166,7 @@ class ChangeDecoder {
   bool is_done() const { return position_ == body_.size() && is_between_writes_; }
 
   // Calls handler.on_change(Change), on_once(Once) or on_user(name), and then perhaps on_write_end(position).
-  // False if the item is malformed, or missing.
+  // A handler need not have on_explanation(Explanation). False if the item is malformed, or missing.
   template <class Handler>
   [[nodiscard, gnu::always_inline]] bool take_item(Handler& handler) {
     using namespace format;
@@ -150,6 +176,11 @@ class ChangeDecoder {
     if (item >= Item::once) {
       reader.once(word, once_);
       if (reader.ok()) handler.on_once(once_);
+    } else if (item == Item::nothing && kExplains.get(word)) [[unlikely]] {
+      [[maybe_unused]] const Explanation explanation = reader.explanation(word);
+      if constexpr (requires { handler.on_explanation(explanation); }) {
+        if (reader.ok()) handler.on_explanation(explanation);
+      }
     } else if (item == Item::nothing) {
       const std::string_view user = reader.key(word);
       reader.check(word ==

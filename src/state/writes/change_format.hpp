@@ -32,12 +32,20 @@ constexpr Field kKeySize{4, 11};
 
 // An item of kind `nothing` that has a key names the user of this write, and of the later ones in its record.
 
+// With this bit it explains a failed guard instead.
+constexpr Field kExplains{15, 1};
+constexpr Field kHasOffset{16, 1};
+constexpr Field kHasNumbers{17, 1};
+constexpr Field kHasBoundKey{18, 1};
+constexpr Field kComparedSize{19, 6};
+
 constexpr Field kPages{15, 17};  // forget. The four highest values make the item a claim.
 constexpr std::uint32_t kClaim = kPages.most(), kClaimWithToken = kClaim - 1;
 // From version 6, the first is flipped in a new name's claim, and the second in every forget.
 constexpr std::uint32_t kClaimAddsPage = 2, kForgetLeavesMark = 256;
 
-constexpr Field kClause{15, 11};  // once.
+// In a once, the highest key size stands for the next request of the client before.
+constexpr Field kClause{15, 11};  // With no reason, it is the branches that skipped.
 constexpr Field kReason{26, 6};
 
 // In forget, claim and once, this bit is flipped for a displaced record. It otherwise equals the one above.

@@ -15,6 +15,7 @@ class Gatherer {
   Sequence next() const { return write_.sequence; }
   void on_change(const Change& change) { changes_.push_back(change); }
   void on_user(std::string_view user) { write_.user = user; }
+  void on_explanation(const Explanation& explanation) { write_.explanation = explanation; }
   void on_once(const Once& once) { write_.once = once; }
   void on_write_end(std::size_t end) {
     write_.changes = changes_;
@@ -46,6 +47,7 @@ void append_dropped(Buffer& to, std::string_view new_user, std::optional<Once> o
   if (!new_user.empty()) encoder.user(new_user);
   if (once) {
     once->reason = GuardReason::dropped;
+    once->skipped = 0;
     encoder.once(*once, false);
   }
   encoder.end_write();

@@ -228,7 +228,7 @@ bool ClientNames::grow_record(Attempt& attempt, std::string_view name, const Nam
 Once ClientNames::log_request(BodyHash body_hash, const Outcome& outcome, Paging paging,
                               ChangeEncoder& log) const {
   const Once once{sender_.client, sender_.request,      body_hash, outcome.reason,
-                  outcome.clause, sender_.is_displaced, paging};
+                  outcome.clause, sender_.is_displaced, paging,    outcome.skipped};
   log.once(once, once.request != admitted_);
   return once;
 }

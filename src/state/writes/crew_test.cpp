@@ -107,7 +107,7 @@ class Node {
     batch.draft.make(table, batch.requests);
     if (on_drafted) on_drafted(batch.draft.view());
     batch.outcomes.clear();
-    queue.push({batch.requests, batch.draft}, batch.outcomes);
+    queue.push(dated({batch.requests, batch.draft}), batch.outcomes);
   }
   void pop(Batch& batch) {
     batch.decided = *queue.front();
@@ -266,6 +266,16 @@ TEST_P(Crews, LetAReaderOfHotKeysSeeWholeWrites) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Crews, testing::Range<std::size_t>(0, 30));
+
+class ComputingCrews : public Crews {};
+
+TEST_P(ComputingCrews, DecideAsOneThreadDoesInAnyInterleaving) { decide_at_random(false); }
+
+TEST_P(ComputingCrews, AndOnRealThreads) { decide_at_random(true); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ComputingCrews,
+                         testing::Range<std::size_t>(Writer::kFirstComputingSeed,
+                                                     Writer::kFirstComputingSeed + 14));
 
 TEST(Crew, LeavesSmallBatchesToOneThread) {
   Node node(0, 1 << 20, {.threads = 3});

@@ -19,6 +19,7 @@ void Evaluator::start(const Requests& requests, std::span<const Finding> finding
   room_ = room;
   sums_ = sums.data();
   lengthened_ = &lengthened;
+  if (requests.draft.reads_date) unix_us_ = requests.date.unix_us();
   take_back(0);
   if (effects_.size() >= steps) return;
   effects_.resize(steps);
@@ -44,6 +45,67 @@ void Evaluator::overlay(Index source, std::uint32_t offset, MutableBytes stored)
   }
 }
 
+GuardReason Evaluator::run_on_unusual_number(Index index, std::int64_t number, std::int32_t size,
+                                             Sequence by) {
+  const Draft::Step& step = steps_[index];
+  if (step.verb == Verb::load_divisor) {
+    divisor_ = number;
+    return number == 0 ? GuardReason::zero_divisor : GuardReason::none;
+  }
+  if (step.verb == Verb::recent) {
+    if (!unix_us_) return GuardReason::clock;
+    if (number > *unix_us_ + kDateToleranceUs) return GuardReason::future;
+    return number >= *unix_us_ - step.number ? GuardReason::none : GuardReason::limit;
+  }
+  __int128_t amount = __int128_t{loaded_} * step.number;
+  if (steps_[index - 1].verb == Verb::load_divisor) amount /= divisor_;
+  const __int128_t sum = number + amount;
+  if (sum < -kMaxInteger || sum > kMaxInteger) return GuardReason::overflow;
+  return note_sum(index, static_cast<std::int64_t>(sum), size, by);
+}
+
+std::uint64_t Evaluator::written(const Draft::Step& step) const {
+  const Index last = last_effect(step.earlier);
+  return last != Draft::kNone ? effects_[last].by.value : found_[step.slot].word;
+}
+
+Explanation Evaluator::explain(Index index, GuardReason reason) {
+  const auto place_of = [&](const Draft::Step& step) {
+    const Draft::Slot& slot = slots_[step.slot];
+    return Explanation::Place{to_text({bytes_ + slot.key, slot.key_size}),
+                              slot.need <= Draft::Need::bytes ? std::optional(slot.offset) : std::nullopt};
+  };
+  const Draft::Step& step = steps_[index];
+  Explanation explanation{place_of(step)};
+  const auto with_numbers = [&](std::int64_t found, std::int64_t bound) {
+    numbers_ = {found, bound};
+    explanation.found = to_text(bytes_of(numbers_[0]));
+    explanation.bound = to_text(bytes_of(numbers_[1]));
+    explanation.has_numbers = true;
+  };
+
+  if (reason == GuardReason::missing || reason == GuardReason::importing) {
+    explanation.place.offset.reset();
+  } else if (reason == GuardReason::changed) {
+    with_numbers(static_cast<std::int64_t>(written(step)), step.number);
+  } else if (step.verb == Verb::recent && (reason == GuardReason::limit || reason == GuardReason::future)) {
+    with_numbers(read_number(step),
+                 unix_us_.value() + (reason == GuardReason::limit ? -step.number : kDateToleranceUs));
+  } else if (reason == GuardReason::limit) {
+    with_numbers(read_number(step), step.verb > Verb::load ? loaded_ : step.number);
+    if (step.verb > Verb::load) explanation.bound_place = place_of(steps_[index - 1]);
+  } else if (reason == GuardReason::differs) {
+    const std::string_view found = to_text(read_compared(step)),
+                           bound = to_text({bytes_ + step.operand, found.size()});
+    const std::size_t same = std::ranges::mismatch(found, bound).in1 - found.begin();
+    const std::size_t start = same - same % Explanation::kMostBytes;
+    explanation.place.offset = slots_[step.slot].offset + start;
+    explanation.found = found.substr(start, Explanation::kMostBytes);
+    explanation.bound = bound.substr(start, Explanation::kMostBytes);
+  }
+  return explanation;
+}
+
 Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attempt& attempt) {
   const Draft::Step& step = steps_[index];
   const Draft::Slot& slot = slots_[step.slot];
@@ -60,7 +122,7 @@ Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attemp
   if (size == Finding::kMissing) {
     if (step.verb == Verb::set_default) put(read_requests());
     attempt.differs |= step.verb != Verb::absent;
-    const bool needs_key = slot.need <= Draft::Need::written;
+    const bool needs_key = slot.need <= Draft::Need::written || step.verb == Verb::exists;
     const bool has_removed_it = last != Draft::kNone && effects_[last].by == attempt.by;
     return {needs_key ? GuardReason::missing : GuardReason::none,
             has_removed_it ? Question::none : Question::is_importing};
@@ -72,11 +134,11 @@ Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attemp
       return {};
     case Verb::remove: replace(index, size, nullptr, Finding::kMissing, attempt); return {};
     case Verb::absent: return {GuardReason::exists};
+    case Verb::exists: return {};
     case Verb::unchanged: {
       const std::uint64_t since = std::max<std::int64_t>(step.number, 0);
       if (since >= attempt.by.value) return {GuardReason::future};
-      const std::uint64_t written = last != Draft::kNone ? effects_[last].by.value : found_[step.slot].word;
-      return {written <= since ? GuardReason::none : GuardReason::changed, Question::is_discarded};
+      return {written(step) <= since ? GuardReason::none : GuardReason::changed, Question::is_discarded};
     }
     default: return {std::int64_t{slot.offset} + slot.size > size ? GuardReason::range : check_equal(step)};
   }
@@ -104,15 +166,19 @@ void Evaluator::lengthen(Index index, std::int32_t size, Attempt& attempt) {
   attempt.differs = true;
 }
 
-GuardReason Evaluator::check_equal(const Draft::Step& step) const {
+Bytes Evaluator::read_compared(const Draft::Step& step) {
   const Draft::Slot& slot = slots_[step.slot];
-  std::array<std::byte, kMaxEqualsBytes> room;
-  require(step.verb == Verb::equals && slot.size <= room.size(), "EQUALS is within its limit");
-  const MutableBytes value = std::span(room).first(slot.size);
+  require(step.verb == Verb::equals && slot.size <= compared_.size(), "EQUALS is within its limit");
+  const MutableBytes value = std::span(compared_).first(slot.size);
   if (const std::byte* const stored = found_[step.slot].bytes) copy_bytes({stored, slot.size}, value);
   overlay(last_effect(step.source), slot.offset, value);
-  return std::ranges::equal(value, Bytes(bytes_ + step.operand, slot.size)) ? GuardReason::none
-                                                                            : GuardReason::differs;
+  return value;
+}
+
+GuardReason Evaluator::check_equal(const Draft::Step& step) {
+  const Bytes value = read_compared(step);
+  return std::ranges::equal(value, Bytes(bytes_ + step.operand, value.size())) ? GuardReason::none
+                                                                               : GuardReason::differs;
 }
 
 void Evaluator::replace(Index index, std::int32_t old_size, const std::byte* bytes, std::int32_t size,

@@ -10,7 +10,8 @@ using layouts::Layout;
 // Whether a clause that was built with its key's layout `then` means the same under `now`. Null is none.
 bool means_the_same(const EncodedClause& clause, const Layout* then, const Layout* now) {
   const Verb verb = clause.verb();
-  if (verb == Verb::remove || verb == Verb::unchanged || verb == Verb::absent) return true;
+  if (verb == Verb::remove || verb == Verb::unchanged || verb == Verb::absent || verb == Verb::exists)
+    return true;
   if (verb == Verb::equals && now && cuts_an_integer(*now, clause.offset(), clause.bytes().size()))
     return false;
   if (then && then->is_active)
@@ -34,7 +35,7 @@ Status LayoutCheck::judge(const Basis& basis, EncodedClause clause) const {
     const std::string_view key = clause.key();
     const Layout* const then = basis.layouts ? basis.layouts->of_key(key) : nullptr;
     if ((may_change(clause.verb()) && key == layouts::kLayoutsKey) ||
-        (!names_client(clause.verb()) && !means_the_same(clause, then, in_force_->of_key(key))))
+        (names_key(clause.verb()) && !means_the_same(clause, then, in_force_->of_key(key))))
       return Status::layout_changed;
     if (clause.ends_request()) return Status::done;
   }

@@ -96,7 +96,8 @@ void fail_among(const Plan::Step& receipts, Sequence write, GuardReason reason) 
   for (std::size_t at = 0; at < receipts.size; at += sizeof(AnyReceipt)) {
     std::byte* const place = const_cast<std::byte*>(receipts.bytes) + at;  // In the plan's arena.
     const auto receipt = load<AnyReceipt>(place);
-    if (receipt.outcome() == Outcome{.status = Status::done, .number = write.value})
+    if (const Outcome outcome = receipt.outcome();
+        outcome.status == Status::done && outcome.number == write.value)
       store_at(place, AnyReceipt({.body_hash = receipt.body_hash(), .reason = reason}, write));
   }
 }

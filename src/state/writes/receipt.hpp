@@ -13,13 +13,18 @@ class Receipt {
   Receipt(const Once& once, Sequence write) : hash_(once.body_hash.bits) {
     const std::uint64_t guard =
         kFailed | std::uint64_t{once.clause} << 8 | static_cast<std::uint8_t>(once.reason);
-    outcome_ = once.reason == GuardReason::none ? write.value : guard;
+    outcome_ =
+        once.reason == GuardReason::none ? write.value | std::uint64_t{once.skipped} << kNumberBits : guard;
   }
 
   bool is_blank() const { return outcome_ == 0; }
   BodyHash body_hash() const { return {hash_}; }
   Outcome outcome() const {
-    if (outcome_ < kFailed) return {.status = Status::done, .number = outcome_ % (1ULL << kNumberBits)};
+    if (outcome_ < kFailed) {
+      return {.status = Status::done,
+              .skipped = static_cast<std::uint16_t>(outcome_ >> kNumberBits),
+              .number = outcome_ % (1ULL << kNumberBits)};
+    }
     return {.status = Status::guard,
             .reason = static_cast<GuardReason>(outcome_ & 0xff),
             .clause = static_cast<std::uint16_t>(outcome_ >> 8)};
@@ -30,6 +35,7 @@ class Receipt {
 
   static constexpr std::uint64_t kFailed = 1ULL << 63;
   static constexpr unsigned kNumberBits = std::bit_width<std::uint64_t>(kMaxSequence);
+  static_assert(1ULL << (kNumberBits + kMaxBranches) == kFailed);
 
   std::uint64_t outcome_ = 0;
   std::uint64_t hash_ = 0;
@@ -52,7 +58,9 @@ class NarrowReceipt {
   Outcome outcome() const {
     Receipt wide;
     wide.outcome_ = load<std::uint64_t>(outcome_.data());
-    return wide.outcome();
+    Outcome outcome = wide.outcome();
+    outcome.skipped = 0;
+    return outcome;
   }
 
  private:

@@ -47,6 +47,8 @@ std::string_view name(GuardReason reason) {
     case GuardReason::importing: return "importing";
     case GuardReason::dropped: return "dropped";
     case GuardReason::too_old: return "too_old";
+    case GuardReason::zero_divisor: return "zero_divisor";
+    case GuardReason::clock: return "clock";
   }
   return "unknown";
 }

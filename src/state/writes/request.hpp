@@ -26,6 +26,14 @@ enum class Verb : std::uint8_t {
   load,  // Reads an int64, for the next clause to compare its own with.
   at_most_loaded,
   at_least_loaded,  // Receipts hash the values up to here, so those are fixed.
+  // ADDKEY is a load, perhaps a load_divisor, and an add_loaded, whose `number` is the factor.
+  load_divisor,
+  add_loaded,
+  recent,  // Its `number` is the most age, in microseconds.
+  exists,
+  // It counts as part of the guard after it. Unless that holds, the write goes on after the next `number`
+  // clauses, of which the guard's own are the first.
+  branch,
   once,
   // Each of the rest is the only clause of its request.
   claim,    // Takes a name from claim `claim`, or from whoever holds it if that is kAnyClaim.
@@ -34,11 +42,21 @@ enum class Verb : std::uint8_t {
 };
 
 constexpr bool names_client(Verb verb) { return verb == Verb::forget || verb >= Verb::once; }
-constexpr bool may_change(Verb verb) { return verb <= Verb::add; }  // A user's key.
+// These two are of users' keys.
+constexpr bool names_key(Verb verb) { return verb != Verb::forget && verb < Verb::branch; }
+constexpr bool may_change(Verb verb) { return verb <= Verb::add || verb == Verb::add_loaded; }
 constexpr bool reads_number(Verb verb) {
-  return (verb >= Verb::add && verb <= Verb::at_least) ||
-         (verb >= Verb::load && verb <= Verb::at_least_loaded);
+  return (verb >= Verb::add && verb <= Verb::at_least) || (verb >= Verb::load && verb <= Verb::recent);
 }
+// To the client, it is part of the clause after it.
+constexpr bool is_prefix(Verb verb) {
+  return verb == Verb::load || verb == Verb::load_divisor || verb == Verb::branch;
+}
+
+// A receipt has a bit for each, so that a copy of the request learns what was skipped.
+constexpr std::size_t kMaxBranches = 10;
+// How far a stored time may be ahead of the primary's date, and that date from another voter's.
+constexpr std::int64_t kDateToleranceUs = 100'000;
 
 // A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
 constexpr std::uint64_t kAnyClaim = ~0ULL;
@@ -81,7 +99,7 @@ ClientId client_id(std::string_view name);
 
 // Appends one write to `requests`. The caller has checked the limits of base/types.hpp (kMaxWriteBytes counts
 // keys and bytes), that once comes only first, that add comes only with it, that forget names another
-// client, and that each load has its comparison. Any thread.
+// client, that each prefix has its clause, and that a branch skips only changes. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
 // Begins a batch of requests with the user whom the log should name for them.
 void encode_user(std::string_view name, Buffer& requests);
@@ -119,12 +137,14 @@ enum class GuardReason : std::uint8_t {
   limit,
   changed,
   discarded,  // UNCHANGED named a number that a recovery discarded,
-  future,     // or one that has not been given out yet.
+  future,     // or one that has not been given out yet. Or RECENT found a time that is yet to come.
   text,       // The int64 is eight bytes of text, or the sum would be.
   differs,    // EQUALS.
   importing,  // The key is missing, and an import is unfinished.
   dropped,    // Of the once clause, and only in a receipt: the write was left out as a misfit.
   too_old,    // UNCHANGED named a number so old that the table no longer knows whether it was discarded.
+  zero_divisor,
+  clock,  // RECENT, while the primary cannot trust its date.
 };
 std::string_view name(GuardReason reason);
 
@@ -132,8 +152,14 @@ struct Outcome {
   Status status{};
   GuardReason reason{};
   std::uint16_t clause = 0;
+  std::uint16_t skipped = 0;  // If it is done: a bit for each of its branches, in order, that skipped.
+  bool is_explained = false;  // By the next of its batch's explanations.
   std::uint64_t number = 0;
-  bool operator==(const Outcome&) const = default;
+
+  bool operator==(const Outcome& other) const {
+    return status == other.status && reason == other.reason && clause == other.clause &&
+           skipped == other.skipped && number == other.number;
+  }
 };
 
 }  // namespace tidecast::writes

@@ -29,6 +29,16 @@ class Model {
   }
   std::uint64_t last_once(std::string_view client) const { return name(client).last_request; }
 
+  // The explanations that the log must hold, by their writes' numbers.
+  const std::map<std::uint64_t, std::string>& explanations() const { return explanations_; }
+  static std::string as_text(const Explanation& explanation) {
+    const auto& [place, found, bound, has_numbers, bound_place] = explanation;
+    return fmt::format("{} at {} has {} and not {}, as numbers {}, from {} at {}", place.key,
+                       place.offset.value_or(-1), found, bound, has_numbers,
+                       bound_place ? bound_place->key : "none",
+                       bound_place ? bound_place->offset.value_or(-1) : 0);
+  }
+
   void open(std::uint64_t numbers) {
     for (std::uint64_t i = 1; i < numbers; ++i) discarded_.insert(last_ + i);
     last_ += numbers;
@@ -57,12 +67,25 @@ class Model {
 
     State after = state_;
     Outcome outcome = done(last_ + 1);
+    std::string explanation;
+    std::size_t branches = 0, branch_end = 0, skip_end = 0;
     for (std::size_t i = 0, index = 0; i < clauses.size() && outcome.status == Status::done; ++i) {
+      const Verb verb = clauses[i].verb;
       const std::uint64_t before = after.used();
-      const GuardReason reason = run(clauses[i], after);
+      const GuardReason reason =
+          i < skip_end || verb == Verb::branch ? GuardReason::none : run(clauses[i], after);
       if (after.used() > std::max(before, room_.values)) return kFull;
-      if (reason != GuardReason::none) outcome = guard(index, reason);
-      if (clauses[i].verb != Verb::load) ++index;
+      if (verb == Verb::branch) {
+        ++branches;
+        branch_end = i + 1 + clauses[i].number;
+      } else if (i < branch_end && reason != GuardReason::none && reason == plain_no_of(verb)) {
+        outcome.skipped |= 1 << (branches - 1);
+        skip_end = branch_end;
+      } else if (reason != GuardReason::none) {
+        outcome = guard(index, reason);
+        explanation = explain(std::span(clauses).first(i + 1), reason, after);
+      }
+      if (!is_prefix(verb)) ++index;
     }
     if (outcome.status == Status::guard) {
       if (!has_once) return outcome;
@@ -74,6 +97,7 @@ class Model {
       const std::uint64_t room = std::max(limit_for(client), before < used() ? room_.removing_names : 0);
       if (after.used() > std::max({before, used(), room})) return kFull;
       answers_[{client, request}] = {describe(clauses), outcome};
+      if (outcome.status == Status::guard) explanations_[last_ + 1] = explanation;
     }
     state_ = after;
     ++last_;
@@ -85,7 +109,7 @@ class Model {
     std::map<std::string, Value> values;
     std::map<std::string, NameState> clients;
     std::map<std::string, std::uint64_t> last_claims;  // Of forgotten names.
-    std::int64_t loaded = 0;
+    std::int64_t loaded = 0, divisor = 1;
 
     void forget(const std::string& client) {
       if (const auto gone = clients.extract(client)) last_claims[client] = gone.mapped().claim;
@@ -144,6 +168,49 @@ class Model {
     return text.str();
   }
 
+  // The one way in which that guard may fail in an IF, and the write go on.
+  static GuardReason plain_no_of(Verb verb) {
+    switch (verb) {
+      case Verb::at_most:
+      case Verb::at_least:
+      case Verb::at_most_loaded:
+      case Verb::at_least_loaded:
+      case Verb::recent: return GuardReason::limit;
+      case Verb::equals: return GuardReason::differs;
+      case Verb::unchanged: return GuardReason::changed;
+      case Verb::absent: return GuardReason::exists;
+      case Verb::exists: return GuardReason::missing;
+      default: return GuardReason::none;
+    }
+  }
+
+  // For the last of these clauses.
+  static std::string explain(std::span<const Clause> clauses, GuardReason reason, const State& state) {
+    const Clause& clause = clauses.back();
+    if (reason == GuardReason::missing || reason == GuardReason::exists) return as_text({{clause.key}});
+    const Value& value = state.values.at(std::string(clause.key));
+    const auto word = [](const auto& number) { return to_text(bytes_of(number)); };
+    if (reason == GuardReason::changed)
+      return as_text({{clause.key}, word(value.written), word(clause.number), true});
+    if (clause.verb == Verb::unchanged) return as_text({{clause.key}});
+    const Explanation::Place place{clause.key, clause.offset};
+    if (reason == GuardReason::differs) {
+      const std::string found = value.bytes.substr(clause.offset, clause.bytes.size());
+      const std::uint32_t start = found.substr(0, 32) == clause.bytes.substr(0, 32) ? 32 : 0;
+      return as_text(
+          {{clause.key, clause.offset + start}, found.substr(start, 32), clause.bytes.substr(start, 32)});
+    }
+    if (reason != GuardReason::limit && reason != GuardReason::future) return as_text({place});
+    const std::string found = value.bytes.substr(clause.offset, 8);
+    if (clause.verb == Verb::recent)
+      return as_text(
+          {place, found,
+           word(reason == GuardReason::future ? kNowUs + kDateToleranceUs : kNowUs - clause.number), true});
+    if (clause.verb < Verb::load) return as_text({place, found, word(clause.number), true});
+    const Clause& bound = clauses[clauses.size() - 2];
+    return as_text({place, found, word(state.loaded), true, Explanation::Place{bound.key, bound.offset}});
+  }
+
   GuardReason run(const Clause& clause, State& state) const {
     const std::string key(clause.key);
     const bool exists = state.values.contains(key);
@@ -159,7 +226,8 @@ class Model {
     if (clause.verb == Verb::absent && exists) return GuardReason::exists;
     if (clause.verb < Verb::patch || clause.verb == Verb::absent || names_client(clause.verb))
       return GuardReason::none;
-    return exists ? run_on_value(clause, state.values[key], state.loaded) : GuardReason::missing;
+    if (clause.verb == Verb::exists && exists) return GuardReason::none;
+    return exists ? run_on_value(clause, state.values[key], state) : GuardReason::missing;
   }
 
   static bool holds(const Clause& clause, std::int64_t number, std::int64_t loaded) {
@@ -167,10 +235,11 @@ class Model {
     if (clause.verb == Verb::at_least) return number >= clause.number;
     if (clause.verb == Verb::at_most_loaded) return number <= loaded;
     if (clause.verb == Verb::at_least_loaded) return number >= loaded;
+    if (clause.verb == Verb::recent) return kNowUs - number <= clause.number;
     return true;
   }
 
-  GuardReason run_on_value(const Clause& clause, Value& value, std::int64_t& loaded) const {
+  GuardReason run_on_value(const Clause& clause, Value& value, State& state) const {
     if (clause.verb == Verb::unchanged) {
       if (clause.number > static_cast<std::int64_t>(last_)) return GuardReason::future;
       if (discarded_.contains(clause.number)) return GuardReason::discarded;
@@ -186,10 +255,15 @@ class Model {
     if (clause.verb != Verb::patch) {
       const auto number = load<std::int64_t>(to_bytes(value.bytes).data() + clause.offset);
       if (!is_integer(number)) return GuardReason::text;
-      if (clause.verb == Verb::load) loaded = number;
-      if (clause.verb != Verb::add)
-        return holds(clause, number, loaded) ? GuardReason::none : GuardReason::limit;
-      const auto sum = static_cast<__int128_t>(number) + clause.number;
+      if (clause.verb == Verb::load) std::tie(state.loaded, state.divisor) = std::pair(number, 1);
+      if (clause.verb == Verb::load_divisor) state.divisor = number;
+      if (clause.verb == Verb::load_divisor && number == 0) return GuardReason::zero_divisor;
+      if (clause.verb == Verb::recent && number - kNowUs > kDateToleranceUs) return GuardReason::future;
+      if (!may_change(clause.verb))
+        return holds(clause, number, state.loaded) ? GuardReason::none : GuardReason::limit;
+      const __int128_t sum =
+          number + (clause.verb == Verb::add ? clause.number
+                                             : __int128_t{state.loaded} * clause.number / state.divisor);
       if (sum != static_cast<std::int64_t>(sum)) return GuardReason::overflow;
       if (!is_integer(static_cast<std::int64_t>(sum))) return GuardReason::overflow;
       bytes = to_text(bytes_of(static_cast<std::int64_t>(sum)));
@@ -202,6 +276,7 @@ class Model {
   Room room_;
   State state_;
   std::map<std::pair<std::string, std::int64_t>, Answer> answers_;
+  std::map<std::uint64_t, std::string> explanations_;
   std::set<std::int64_t> discarded_;
   std::uint64_t last_ = 0;
 };

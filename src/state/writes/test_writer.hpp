@@ -8,13 +8,17 @@ namespace tidecast::writes::test {
 // Makes writes that suit the model's state often enough to succeed. Each seed has its own mix.
 class Writer {
  public:
+  // From this seed on, writes also have ADDKEY, IF, EXISTS and RECENT.
+  static constexpr int kFirstComputingSeed = 2016;
+
   explicit Writer(std::uint64_t seed, std::uint64_t most_keys = 12, double claims = 0.03)
       : random_(seed),
         keys_(1 + random_.below(most_keys)),
         claims_(claims),
         largest_(random_.chance(0.15) ? 20'000 : 300),
         structural_(random_.chance(0.5) ? 0.02 : 0.4),
-        is_crowded_(seed % 1000 >= 16) {}
+        is_crowded_(seed % 1000 >= 16),
+        computes_(seed >= kFirstComputingSeed) {}
 
   std::string_view client() {
     return keep(random_.chance(0.1) ? "" : "client" + std::to_string(random_.below(2)));
@@ -36,7 +40,9 @@ class Writer {
           once(name, static_cast<std::int64_t>(model.last_once(name)) + 1 + slip, model.name(name).claim));
     }
     for (std::uint64_t n = random_.chance(0.5) ? 1 : random_.below(6); n != 0; --n) {
-      if (random_.chance(0.07)) {
+      if (computes_ && random_.chance(0.6)) {
+        random_.chance(0.7) ? add_branch(model, clauses) : add_product(clauses);
+      } else if (random_.chance(0.07)) {
         clauses.push_back(on_number(Verb::load, model));
         clauses.push_back(
             on_number(random_.chance(0.5) ? Verb::at_most_loaded : Verb::at_least_loaded, model));
@@ -53,6 +59,52 @@ class Writer {
 
  private:
   std::string_view keep(std::string text) { return texts_.emplace_back(std::move(text)); }
+
+  // It is an integer more often than on_number()'s.
+  Clause on_word(Verb verb, std::int64_t number = 0) {
+    return {verb, key(), {}, static_cast<std::uint32_t>(8 * random_.below(2)), number};
+  }
+
+  void add_product(Clauses& clauses) {
+    clauses.push_back(on_word(Verb::load));
+    if (random_.chance(0.5)) clauses.push_back(on_word(Verb::load_divisor));
+    const auto times = static_cast<std::int64_t>(random_.next()) >> (random_.chance(0.2) ? 11 : 59);
+    clauses.push_back(on_word(Verb::add_loaded, times));
+  }
+
+  void add_branch(const Model& model, Clauses& clauses) {
+    const auto clause_that = [&](bool changes) {
+      for (;;) {
+        const Clause drawn = clause(model);
+        if (drawn.verb != Verb::forget && may_change(drawn.verb) == changes) return drawn;
+      }
+    };
+    const auto small = [&] { return static_cast<std::int64_t>(random_.below(1000)) - 500; };
+    Clauses steps;
+    switch (random_.below(6)) {
+      case 0: steps = {exists(key())}; break;
+      case 1: steps = {absent(key())}; break;
+      case 2: steps = {on_word(Verb::recent, small() + 500)}; break;
+      case 3: steps = {on_word(Verb::load), on_word(Verb::at_least_loaded)}; break;
+      default: steps = {clause_that(false)};
+    }
+    const bool is_bare = random_.chance(0.15);
+    for (std::uint64_t n = is_bare ? 0 : 1 + random_.below(3); n != 0; --n) {
+      if (random_.chance(0.3)) {
+        add_product(steps);
+      } else if (random_.chance(0.3)) {
+        const std::array record{small(), small()};
+        steps.push_back({random_.chance(0.5) ? Verb::put : Verb::set_default, key(),
+                         keep(std::string(to_text(bytes_of(record))))});
+      } else {
+        steps.push_back(clause_that(true));
+      }
+    }
+    if (!is_bare) clauses.push_back(branch(std::ssize(steps)));
+    clauses.insert(clauses.end(), steps.begin(), steps.end());
+    // A repeat is idle only if the first was not skipped.
+    if (!is_bare && steps.back().verb <= Verb::remove && random_.chance(0.3)) clauses.push_back(steps.back());
+  }
 
   std::string bytes(std::size_t size) {
     std::string text(size, 0);
@@ -129,6 +181,7 @@ class Writer {
   std::size_t largest_;
   double structural_;
   bool is_crowded_;  // The clauses of a batch often name the same bytes, or some of them.
+  bool computes_;
   std::deque<std::string> texts_;
   std::vector<Clauses> sent_;
 };
