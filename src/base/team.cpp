@@ -18,11 +18,11 @@ Team::~Team() {
   for (std::jthread& thread : threads_) thread.request_stop();
 }
 
-void Team::set_on_duty(bool is_on_duty) {
-  const bool polls = is_on_duty && idle_ != Idle::sleep;
-  if (polls == polls_.load(std::memory_order_relaxed)) return;
-  polls_.store(polls);
-  ring_members();
+void Team::set_first_on_duty(std::size_t count) {
+  const std::size_t polling = idle_ == Idle::sleep ? 0 : count;
+  if (polling == polling_.load(std::memory_order_relaxed)) return;
+  polling_.store(polling);
+  for (std::size_t member = 0; member < polling; ++member) members_[member].bell.ring();
 }
 
 void Team::ring_members() {
@@ -34,18 +34,18 @@ void Team::run(std::size_t member, const std::stop_token& stop) {
   const std::stop_callback on_stop(stop, [&] { own.bell.ring(); });
   for (Instant began = Clock::now(); !stop.stop_requested();) {
     bool worked = job_(member);
-    if (!worked && polls_.load(std::memory_order_relaxed)) {
+    if (!worked && member < polling_.load(std::memory_order_relaxed)) {
       idle_ == Idle::spin ? _mm_pause() : std::this_thread::yield();
     } else if (!worked) {
       own.bell.arm();
       worked = job_(member);
-      if (!worked && !polls_.load() && !stop.stop_requested()) own.bell.wait(1s);
+      if (!worked && member >= polling_.load() && !stop.stop_requested()) own.bell.wait(1s);
       own.bell.disarm();
     }
     const Instant before = std::exchange(began, Clock::now());
     if (!worked) continue;
     own.duty.add(began - before);
-    if (polls_.load(std::memory_order_relaxed)) continue;
+    if (member < polling_.load(std::memory_order_relaxed)) continue;
     ring_members();
     owner_.ring();
   }

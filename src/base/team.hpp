@@ -26,10 +26,13 @@ class Team {
 
   // These two are for the owner. Off duty, or with Idle::sleep, a member that finds no work sleeps until
   // wake(), or until another has worked. Work then rings the owner's bell too.
-  void set_on_duty(bool is_on_duty);
+  void set_on_duty(bool is_on_duty) { set_first_on_duty(is_on_duty ? size() : 0); }
   void wake() {
-    if (!polls_.load(std::memory_order_relaxed)) ring_members();
+    if (polling_.load(std::memory_order_relaxed) == 0) ring_members();
   }
+  // So are these. The first leaves the members from `count` on off duty.
+  void set_first_on_duty(std::size_t count);
+  std::jthread& thread(std::size_t member) { return threads_[member]; }
 
   // Any thread.
   std::size_t size() const { return members_.size(); }
@@ -47,7 +50,7 @@ class Team {
   const Idle idle_;
   Doorbell& owner_;
   const Job job_;
-  std::atomic<bool> polls_{false};
+  std::atomic<std::size_t> polling_{0};  // The first so many.
   std::deque<Member> members_;
   std::vector<std::jthread> threads_;
 };

@@ -8,15 +8,41 @@
 #include "base/error.hpp"
 
 namespace tidecast {
+namespace {
+
+cpu_set_t set_of(std::span<const int> cores) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int core : cores) CPU_SET(core, &set);
+  return set;
+}
+
+}  // namespace
 
 void place_thread(const char* name, std::span<const int> cores) {
   pthread_setname_np(pthread_self(), name);
   if (cores.empty()) return;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int core : cores) CPU_SET(core, &set);
+  const cpu_set_t set = set_of(cores);
   if (sched_setaffinity(0, sizeof set, &set) != 0)
     fail_errno("cannot run on cores {}", fmt::join(cores, ","));
+}
+
+void move_thread(std::jthread& thread, std::span<const int> cores) {
+  const cpu_set_t set = set_of(cores);
+  std::ignore = pthread_setaffinity_np(thread.native_handle(), sizeof set, &set);
+}
+
+void make_wait_its_turn(std::jthread& thread) {
+  const sched_param none{};
+  std::ignore = pthread_setschedparam(thread.native_handle(), SCHED_BATCH, &none);
+}
+
+Duration running_time(std::jthread& thread) {
+  clockid_t clock{};
+  timespec time{};
+  require(pthread_getcpuclockid(thread.native_handle(), &clock) == 0 && clock_gettime(clock, &time) == 0,
+          "a thread that has not ended has a clock");
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 // On Linux, a nice value belongs to one thread. Raising it cannot fail.

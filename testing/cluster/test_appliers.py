@@ -1,13 +1,14 @@
 """Nodes that apply writes on several threads, beside nodes that do not."""
 import json
 import os
+import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG, Cluster, appliers
+from cluster import SMALL_LOG, STEADY, Cluster, appliers
 from deployed import threads_of
 from harness import eventually, tidecast
 from load import Load
@@ -40,7 +41,7 @@ def test_configure_deals_out_the_cores_that_it_is_given(tmp_path):
 
 
 def test_every_count_gives_the_same_answers_and_takes_the_same_table_back(start_lab):
-    lab = start_lab(5, settings=COUNTS)
+    lab = start_lab(5, settings={**COUNTS, "4:spare_appliers": 0})
     report = json.loads(tidecast("bench", "--dir", lab.dir, "--workload", "trading", "--keys", 20000,
                                  "--hot-share", 0.7, "--writes", 20000, "--reads", 5000, "--seconds", 1,
                                  "--json").stdout)
@@ -53,6 +54,46 @@ def test_every_count_gives_the_same_answers_and_takes_the_same_table_back(start_
     lab.run("start", 3, "--set=applier_cores=[]")
     lab.converge(lab.client().call("PUT", "limit", "7"))
     assert "took its table back" in lab.log(3)
+
+
+def idle_ticks():
+    """Of each core that the test may use."""
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return [int(row[4]) for row in rows if row[0] in {f"cpu{core}" for core in os.sched_getaffinity(0)}]
+
+
+def test_a_replica_that_is_behind_borrows_spare_cores_and_gives_them_back(start_lab):
+    lab = start_lab(5, settings=STEADY)
+    client = lab.client()
+
+    def turns():
+        return int(lab.info(5)["applier_busy_turns"])
+
+    def borrows():
+        before = turns()
+        lab.run("pause", 5)
+        for _ in range(10):
+            client.send_all([("PUT", key, os.urandom(2000)) for key in range(1000)])
+            last = [client.receive() for _ in range(1000)][-1]
+        lab.run("resume", 5)
+        lab.converge(last)
+        return turns() > before
+
+    began, idle_before = time.monotonic(), idle_ticks()
+    if not any(borrows() for _ in range(4)):
+        idle = (sum(idle_ticks()) - sum(idle_before)) / os.sysconf("SC_CLK_TCK") / (time.monotonic() - began)
+        assert idle < max(len(idle_before) / 2, 2), "cores were idle, and it took none"
+        pytest.skip("no core was spare")
+
+    def applies_alone():
+        before = turns()
+        lab.converge(client.call("PUT", "limit", before))
+        return turns() == before
+
+    eventually(applies_alone)
+    threads = threads_of(lab.node(5)["pid"], "spare applier")
+    eventually(lambda: all("\tS (sleeping)" in Path(f"/proc/{each}/status").read_text() for each in threads))
+    assert threads and "UNSOUND" not in lab.log(5)
 
 
 def test_a_table_gets_a_new_file_under_its_appliers(start_lab):

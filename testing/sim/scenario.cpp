@@ -103,6 +103,7 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
                            .least_slots = dice.below(2)};
   if (dice.chance(0.5)) scenario.most_appliers = 4;
   if (scenario.sequencers.threads > 1) scenario.shard_steps = dice.between(1, 3);
+  scenario.appliers_come_and_go = scenario.most_appliers > 0 && dice.chance(0.5);
   return scenario;
 }
 

@@ -26,6 +26,7 @@ struct Scenario {
 
   // Each process draws its number of applier threads from none to this.
   std::size_t most_appliers = 0;
+  bool appliers_come_and_go = false;  // As on spare cores.
 
   // What a node's thread spends on receiving a frame, and on applying 1,000 bytes of log.
   Duration frame_cost{}, apply_cost{};

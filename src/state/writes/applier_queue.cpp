@@ -9,11 +9,30 @@ ApplierQueue::ApplierQueue(Applier& whole, const Settings& settings)
       table_(whole.table_),
       settings_(settings),
       shares_(table_.view(), settings.appliers),
+      threads_(settings.appliers),
       meeting_(settings.appliers) {
-  for (std::size_t share = 0; share < appliers(); ++share)
-    members_.emplace_back(share, Plan(shares_.slots(share), appliers() * settings.round_bytes),
-                          table_.store(share));
+  for (std::size_t share = 0; share < appliers(); ++share) members_.emplace_back(share, table_.store(share));
+  deal_shares();
   resume();
+}
+
+void ApplierQueue::use_threads(std::size_t count) {
+  require(is_at_rest_ && is_halted_ && count <= members_.size(), "appliers come and go only at a halt");
+  threads_ = count;
+  settings_ = {live(count).appliers, settings_.skips_misfits, live(count).round_bytes};
+  shares_ = table::Shares(table_.view(), settings_.appliers);
+  deal_shares();
+  resume();
+}
+
+void ApplierQueue::deal_shares() {
+  meeting_.restart(appliers());
+  for (Member& member : working()) {
+    member.plan.keep_to(shares_.slots(member.share), appliers() * settings_.round_bytes);
+    member.state = member.share == 0 ? Member::State::has_table : Member::State::waits_for_gate;
+    member.passed = gate_;
+    member.decoded = member.made = member.seen_pushed = popped_;
+  }
 }
 
 void ApplierQueue::push(const log::Record& record) {
@@ -43,21 +62,26 @@ bool ApplierQueue::pop() {
   if (popped_ == seen_applied_ && is_busy()) seen_applied_ = applied_.load(std::memory_order_acquire);
   if (popped_ == seen_applied_) return false;
   table::Totals totals;
-  for (const Member& member : members_) totals = totals + member.totals[popped_ % kSlots];
+  for (const Member& member : working()) totals = totals + member.totals[popped_ % kSlots];
   table_.publisher().on_shown(slots_[popped_++ % kSlots].record.header.last(), totals);
   return true;
 }
 
 bool ApplierQueue::halt(Duration patience) {
+  constexpr Duration kUsualStay = 60us;
   Patience left(patience);
   is_halted_ = true;
-  for (Member& member : members_) is_halted_ &= member.latch.close(left);
+  for (Member& member : threaded()) {
+    if (Patience brief(kUsualStay); on_slow_to_leave && patience > kUsualStay && !member.latch.close(brief))
+      on_slow_to_leave(member.share);
+    is_halted_ &= member.latch.close(left);
+  }
   return is_halted_;
 }
 
 void ApplierQueue::resume() {
   require(std::exchange(is_halted_, false), "appliers resume only after a halt");
-  for (Member& member : members_) member.latch.open();
+  for (Member& member : threaded()) member.latch.open();
 }
 
 // Beside an applier, this thread could come to wait for a lock that a stalled one holds.
@@ -70,11 +94,16 @@ void ApplierQueue::finish() {
 
 void ApplierQueue::finish_alone() {
   while (applied_.load(std::memory_order_acquire) != committed_count_ && !has_failed())
-    for (Member& member : members_) step(member);
+    for (Member& member : working()) step(member);
+}
+
+void ApplierQueue::work_alone() {
+  require(threads_ == 0, "no thread shares the owner's work");
+  step(members_.front());
 }
 
 void ApplierQueue::rest() {
-  if (std::exchange(is_at_rest_, true)) return;
+  if (std::exchange(is_at_rest_, true)) return is_halted_ ? resume() : void();
   require(!is_busy() || (has_failed() && popped_ == applied_),
           "appliers rest only once their work is popped");
   halt(Patience::kEndless);
@@ -84,7 +113,7 @@ void ApplierQueue::rest() {
   table_.gather();
   table_.publisher().reclaim();
   whole_.end_at(table_.applied());
-  for (Member& member : members_) {
+  for (Member& member : working()) {
     member.decoded = member.made = member.seen_pushed = popped_;
     member.changes.skip_to(member.plan.end());
     member.plan.release(member.plan.end());

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <ranges>
 
 #include "writes/applier.hpp"
 #include "writes/key_changes.hpp"
@@ -58,6 +60,13 @@ class ApplierQueue {
   // an applier has met.
   void rest();
   bool is_at_rest() const { return is_at_rest_; }
+  // At rest, after halt(): goes on as live() with so many threads, up to the appliers that it was made with.
+  // With none, work() does nothing, and the owner calls finish_alone() and work_alone().
+  void use_threads(std::size_t count);
+  std::size_t threads() const { return threads_; }
+  void work_alone();
+  // halt() calls it for an applier that is slow to leave, as one is whose thread has lost its core.
+  std::function<void(std::size_t applier)> on_slow_to_leave;
 
   // Any thread. Does a bounded piece of that applier's work, if it has any. It never waits.
   bool work(std::size_t applier) noexcept;
@@ -86,12 +95,11 @@ class ApplierQueue {
       std::optional<std::uint64_t> most_growth;
     };
 
-    Member(std::size_t share, Plan own, table::Store& store)
-        : share(share), plan(std::move(own)), store(store) {}
+    Member(std::size_t share, table::Store& store) : share(share), store(store) {}
 
     const std::size_t share;
     Latch latch;
-    State state = share == 0 ? State::has_table : State::waits_for_gate;
+    State state = State::waits_for_gate;
     Gate passed;
     std::uint64_t decoded = 0, made = 0;  // Records.
     std::uint64_t seen_pushed = 0;
@@ -103,6 +111,9 @@ class ApplierQueue {
     alignas(2 * kCacheLine) std::array<table::Totals, kSlots> totals;
   };
 
+  auto working() { return std::views::take(members_, static_cast<std::ptrdiff_t>(appliers())); }
+  auto threaded() { return std::views::take(members_, static_cast<std::ptrdiff_t>(threads_)); }
+  void deal_shares();
   bool step(Member& member) noexcept;
   bool decode(Member& member);
   bool open_round(Member& member);
@@ -116,8 +127,10 @@ class ApplierQueue {
 
   Applier& whole_;
   table::Table& table_;
-  const Settings settings_;
-  const table::Shares shares_;
+  // These change only while every latch is closed.
+  Settings settings_;
+  table::Shares shares_;
+  std::size_t threads_;  // The latches of the other members stay closed.
   std::deque<Member> members_;
   Meeting meeting_;
 

@@ -77,7 +77,8 @@ void replay_plainly(table::Table& table, const log::Record& record) {
 constexpr int kTightCapacity = 24 << 10;
 
 // Gives a queue random records, commits some, and abandons others. Each that comes out has the plain totals.
-void expect_plain_totals(std::uint64_t capacity, std::size_t appliers, bool has_threads) {
+void expect_plain_totals(std::uint64_t capacity, std::size_t appliers, bool has_threads,
+                         bool come_and_go = false) {
   SCOPED_TRACE(fmt::format("{} bytes, {} appliers", capacity, appliers));
   Random random(capacity + appliers);
   table::Table plain(1 << 20), table(capacity);
@@ -96,6 +97,7 @@ void expect_plain_totals(std::uint64_t capacity, std::size_t appliers, bool has_
     }
     queue.commit(SIZE_MAX, random.below(4000));
     team.wake();
+    if (queue.threads() == 0) queue.work_alone();
     has_threads ? std::this_thread::yield() : void(queue.work(random.below(appliers)));
     const bool rests = random.chance(0.02);
     if (rests) queue.finish();
@@ -111,6 +113,9 @@ void expect_plain_totals(std::uint64_t capacity, std::size_t appliers, bool has_
     ASSERT_EQ(table.totals(), plain.totals());
     ASSERT_TRUE(table.verify());
     table.set_secret({random.next(), 1});
+    if (!come_and_go) continue;
+    queue.halt(Patience::kEndless);
+    queue.use_threads(random.below(appliers + 1));
   }
   EXPECT_TRUE(capacity > kTightCapacity || table.store().compactions() > 100);
 }
@@ -118,6 +123,11 @@ void expect_plain_totals(std::uint64_t capacity, std::size_t appliers, bool has_
 TEST(ApplierQueue, AnyOrderOfStepsGivesTheStateOfOneChangeAtATime) {
   for (const std::uint64_t capacity : {kTightCapacity, 40 << 10, 1 << 20})
     for (const std::size_t appliers : {1, 2, 3, 8}) expect_plain_totals(capacity, appliers, false);
+}
+
+TEST(ApplierQueue, SoDoAppliersThatComeAndGo) {
+  for (const std::uint64_t capacity : {kTightCapacity, 40 << 10, 1 << 20})
+    for (const bool has_threads : {false, true}) expect_plain_totals(capacity, 3, has_threads, true);
 }
 
 TEST(ApplierQueue, SoDoRealThreads) {

@@ -12,6 +12,12 @@ class Meeting {  // NOLINT(clang-analyzer-optin.performance.Padding): what chang
  public:
   explicit Meeting(std::size_t members) : all_((1U << members) - 1) {}
 
+  // While no other thread uses it.
+  void restart(std::size_t members) {
+    all_ = (1U << members) - 1;
+    state_ = 0;
+  }
+
   // True for the last to arrive. It ends this meeting, and must tell the others before they go on.
   bool arrive(std::size_t member) {
     const std::uint32_t own = 1U << member;
@@ -31,7 +37,7 @@ class Meeting {  // NOLINT(clang-analyzer-optin.performance.Padding): what chang
  private:
   static constexpr int kAskedShift = 16;
 
-  const std::uint32_t all_;
+  std::uint32_t all_;
   // A bit for each that has arrived, and one for each that has asked.
   alignas(2 * kCacheLine) std::atomic<std::uint32_t> state_{0};
 };
