@@ -37,7 +37,8 @@ void Borrowing::look(Instant now, const Sight& sight) {
 }
 
 void Borrowing::judge_need(Instant now, const Sight& sight) {
-  if (const Duration length = now - window_.began; length >= kWindow) {
+  const bool is_urgent = !sight.serves && seated_ == 0;
+  if (const Duration length = now - window_.began; length >= (is_urgent ? 2 * kTrial : kWindow)) {
     if (window_.was_seated && sight.applier_busy - window_.applier_busy < kNeedless * length) {
       need_ = Need::none;
     } else if (seated_ == 0) {
@@ -48,7 +49,8 @@ void Borrowing::judge_need(Instant now, const Sight& sight) {
   }
   if (!sight.applies) {
     need_ = Need::none;
-  } else if (!sight.serves && sight.backlog > kFarBehind) {
+  } else if (!sight.serves && (sight.backlog > kFarBehind || (is_urgent && need_ == Need::pressed))) {
+    // The backlog may still be in the receive ring.
     need_ = Need::behind;
     rests_until_ = std::min(rests_until_, now + kLongestRestBehind);
   } else if (sight.serves && need_ == Need::behind) {

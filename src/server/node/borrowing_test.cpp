@@ -62,6 +62,13 @@ TEST_F(Borrower, TakesAllWhileBehindThenOneThenNone) {
   EXPECT_EQ(borrowing.called(), 0);
 }
 
+TEST_F(Borrower, IsBehindIfItRefusesAndHasNoTimeToSpare) {
+  fall_behind();
+  sight.backlog = 0;
+  pass(6ms);
+  EXPECT_EQ(borrowing.seated(), 2);
+}
+
 TEST_F(Borrower, GivesTheCoresBackIfItCannotUseThem) {
   fall_behind();
   pass(4ms);
