@@ -15,8 +15,11 @@ Buffer widen_point(Bytes stored, std::size_t offset, std::uint32_t version);
 // The same for a block that begins with a point, and would have `size` bytes today. Any other is unchanged.
 Buffer widen_block(Bytes body, std::size_t size);
 
-// Whether a snapshot of format 1 or 2 would end with this state hash, worked out from all the entries of a
-// still table.
-bool is_earlier_hash_of(const table::Table& table, std::uint64_t hash);
+// Whether a snapshot of format 1 or 2 would end with this state hash, worked out from all of a state's
+// entries.
+bool is_earlier_hash(std::uint64_t hash, const std::function<void(const table::Visitor&)>& for_each);
+inline bool is_earlier_hash_of(const table::Table& table, std::uint64_t hash) {
+  return is_earlier_hash(hash, [&](const table::Visitor& visit) { table.scan(0, SIZE_MAX, visit); });
+}
 
 }  // namespace tidecast::legacy

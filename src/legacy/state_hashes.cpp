@@ -60,11 +60,10 @@ std::uint64_t format2_term(const table::BareKey& key, const table::Entry& entry)
 
 }  // namespace
 
-bool is_earlier_hash_of(const table::Table& table, std::uint64_t hash) {
+bool is_earlier_hash(std::uint64_t hash, const std::function<void(const table::Visitor&)>& for_each) {
   return std::ranges::any_of(std::array{format2_term, format1_term}, [&](auto term) {
     std::uint64_t sum = 0;
-    table.scan(0, SIZE_MAX,
-               [&](const table::BareKey& key, const table::Entry& entry) { sum += term(key, entry); });
+    for_each([&](const table::BareKey& key, const table::Entry& entry) { sum += term(key, entry); });
     return sum == hash;
   });
 }

@@ -8,7 +8,7 @@
 
 namespace tidecast::client {
 
-Sequence load_excerpt(const Source& source, ValueMap& values) {
+Sequence load_excerpt(const Source& source, const OnChange& take) {
   Buffer room(kMaxKeyBytes + kMaxValueBytes);
   std::uint64_t checksum = 0;
   for (ExcerptStep step;;) {
@@ -29,7 +29,7 @@ Sequence load_excerpt(const Source& source, ValueMap& values) {
         XXH3_64bits_withSeed(both.data(), both.size(), XXH3_64bits_withSeed(&step, sizeof step, checksum));
     const Change change{static_cast<Change::Kind>(step.kind), static_cast<std::uint32_t>(step.number),
                         to_text(both.first(step.key_size)), to_text(both.subspan(step.key_size))};
-    values.apply(values.hash(change.key), change);
+    take(change);
   }
 }
 

@@ -6,8 +6,12 @@
 
 namespace tidecast::client {
 
-// Applies the steps to `values`, and returns the number at their end. Throws an Error if they are malformed.
-Sequence load_excerpt(const Source& source, ValueMap& values);
+// Gives each step's change, and returns the number at their end. Throws an Error if they are malformed.
+using OnChange = std::function<void(const Change&)>;
+Sequence load_excerpt(const Source& source, const OnChange& take);
+inline Sequence load_excerpt(const Source& source, ValueMap& values) {
+  return load_excerpt(source, [&](const Change& change) { values.apply(values.hash(change.key), change); });
+}
 
 void append_step(Buffer& steps, const Change& change);
 void append_end(Buffer& steps, Sequence end);

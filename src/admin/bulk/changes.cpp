@@ -9,11 +9,10 @@
 #include "bulk/primary.hpp"
 #include "client/choice.hpp"
 #include "disk/misfit_note.hpp"
-#include "disk/recovery.hpp"
 #include "disk/snapshot_file.hpp"
+#include "disk/spilling_table.hpp"
 #include "disk/stored_log.hpp"
 #include "log/time_search.hpp"
-#include "writes/applier.hpp"
 #include "writes/misfits.hpp"
 
 namespace tidecast::bulk {
@@ -21,47 +20,26 @@ namespace {
 
 // A backup's state, kept in step with the log.
 struct Book {
-  explicit Book(disk::SnapshotFile& file, wal::Catalog* log)
-      : table(std::make_unique<table::Table>(file.capacity())),
-        point(file.load(*table, log)),
-        cluster(file.cluster()),
-        applier(std::in_place, *table) {}
+  Book(disk::SnapshotFile& file, wal::Catalog* log) : point(file.load(table, log)), cluster(file.cluster()) {}
 
   // Before apply(). Returns the record's misfits, which that leaves out, as a node does.
   std::set<Sequence> prepare(const log::Record& record) {
-    if (record.header.kind != log::RecordKind::writes) return {};
-    if (!plan.make(record, table->view())) fail_to_fit(record);
-    std::set<Sequence> misfits = writes::leave_out_misfits(plan, *table);
+    const std::set<Sequence>& misfits = table.prepare(record);
     if (!misfits.empty() && !cluster) fail_to_fit(record);  // The log may be another cluster's.
     return misfits;
   }
 
-  // The cluster's capacity may have risen since the backup, so a table that is full moves to a larger one.
   void apply(const log::Record& record) {
-    if (applier->run(record, plan, true)) return;
-    if (table->used() < table->capacity()) fail_to_fit(record);
-    constexpr std::uint64_t kRoomForARecord = 128 * log::kMaxRecordBytes;
-    auto larger = std::make_unique<table::Table>(
-        std::min(2 * table->capacity() + kRoomForARecord, table::Table::kMaxCapacity));
-    larger->set_secret(table->secret());  // The plan's keys are hashed.
-    const table::Visitor copy = [&](const table::BareKey& key, const table::Entry& entry) {
-      require(larger->put(key, entry.value, entry.written), "a table fits in a larger one");
-    };
-    for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = table->scan(*cursor, 1 << 20, copy);
-    applier.emplace(*larger);
-    table = std::move(larger);
-    if (!applier->run(record, plan, true)) fail_to_fit(record);
+    if (!table.apply(record)) fail_to_fit(record);
   }
 
   [[noreturn]] static void fail_to_fit(const log::Record& record) {
     fail("write {} does not fit the backup's table", record.header.first().value);
   }
 
-  std::unique_ptr<table::Table> table;
+  disk::SpillingTable table{disk::spill_folder()};
   log::Point point;
   ClusterId cluster;
-  std::optional<writes::Applier> applier;
-  writes::Plan plan;
 };
 
 struct Replayed {
@@ -72,11 +50,15 @@ struct Replayed {
 // A voter notes a misfit only once it has a sound table again, and it may have stopped before that.
 Replayed replay(const std::filesystem::path& path, disk::Contents& voter) try {
   const disk::Folder folder(path, disk::Folder::Access::read);
-  const log::Point end = voter.find_end();
-  const std::uint64_t saved = voter.has_checkpoint() ? disk::SnapshotFile(folder.checkpoint()).capacity() : 0;
-  table::Table table(std::max<std::uint64_t>({end.capacity, saved, log::kMaxRecordBytes}));
-  disk::replay_to(folder, voter.catalog, table, end.position);
-  return {writes::left_out_of(table), {layouts_in(table), end.sequence}};
+  disk::SpillingTable table(disk::spill_folder());
+  log::Point point;
+  if (voter.has_checkpoint()) point = disk::SnapshotFile(folder.checkpoint()).load(table, &voter.catalog);
+  voter.for_each_record(point.position, [&](const log::Record& record) {
+    point.advance(record);
+    table.prepare(record);
+    if (!table.apply(record)) Book::fail_to_fit(record);
+  });
+  return {writes::left_out_of(table.table()), {layouts_in(table), point.sequence}};
 } catch (const std::runtime_error& error) {
   say("the folder does not load, so only the misfits that its voter noted are marked: {}\n", error.what());
   return {.misfits = disk::noted_misfits(path)};
@@ -161,10 +143,10 @@ class Printer {
     disk::SnapshotFile file(options_.backup);
     disk::Contents* voter = stored_ ? stored_->voter() : nullptr;
     reached_ = book_.emplace(file, voter ? &voter->catalog : nullptr).point.sequence;
-    history_ = LayoutHistory({layouts_in(*book_->table), reached_});
+    history_ = LayoutHistory({layouts_in(book_->table), reached_});
     if (!stored_ || !book_->cluster || stored_->cluster() == book_->cluster) return;
     if (voter || stored_->cluster()) fail("{} and the backup are of different clusters", stored_->name());
-    stored_->expect_to_match(*book_->table, book_->point, book_->cluster, options_.log_cluster);
+    stored_->expect_to_match(book_->table, book_->point, book_->cluster, options_.log_cluster);
   }
 
   // The backup must hold no write that is stamped then or later.
@@ -411,7 +393,7 @@ class Printer {
     if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
     if (book_) style_.left_out = book_->prepare(record);
-    if (book_) style_.before = book_->table.get();
+    if (book_) style_.before = &book_->table.table();
     if (timing == Timing::early) late_lines_.clear();
     if (timing == Timing::within) text_ += std::exchange(late_lines_, {});
     if (timing == Timing::early) {

@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "bulk/lines.hpp"
 #include "bulk/primary.hpp"
+#include "disk/spilling_table.hpp"
 
 namespace tidecast::bulk {
 namespace {
@@ -63,8 +64,8 @@ bool add_declaration(Layouts& known, Layout layout) {
   return true;
 }
 
-Layouts layouts_in(const table::Table& table) {
-  const auto entry = table.find({table::Space::user, layouts::kLayoutsKey});
+Layouts layouts_in(disk::SpillingTable& table) {
+  const auto entry = table.table_with(layouts::kLayoutsKey).find({table::Space::user, layouts::kLayoutsKey});
   return entry ? *layouts::decode(to_text(entry->value)) : Layouts();
 }
 

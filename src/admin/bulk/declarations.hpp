@@ -7,6 +7,10 @@
 #include "layouts/layouts.hpp"
 #include "table/table.hpp"
 
+namespace tidecast::disk {
+class SpillingTable;
+}
+
 namespace tidecast::bulk {
 
 using layouts::Layout;
@@ -23,7 +27,7 @@ std::vector<std::string> declarations_of(const Layout& layout);
 // Changes `known` as LAYOUT would, and returns whether it did. Throws if LAYOUT would refuse the words.
 bool add_declaration(Layouts& known, Layout layout);
 
-Layouts layouts_in(const table::Table& table);
+Layouts layouts_in(disk::SpillingTable& table);
 
 struct LayoutsAt {
   Layouts layouts;

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "disk/spill_file.hpp"
 #include "wal/file.hpp"
 
 namespace tidecast::bulk {
@@ -34,6 +35,10 @@ OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)), ma
 
 OutputFile::~OutputFile() {
   if (!partial_.empty()) ::unlink(partial_.c_str());
+}
+
+fs::path OutputFile::spill_folder() const {
+  return partial_.empty() ? disk::spill_folder() : disk::spill_folder(fs::absolute(path_).parent_path());
 }
 
 void OutputFile::require_free_name() const {

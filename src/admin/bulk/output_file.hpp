@@ -17,6 +17,8 @@ class OutputFile {
 
   void write(std::string_view bytes);
   void commit();
+  // Where to spill what goes into it.
+  std::filesystem::path spill_folder() const;
 
  private:
   void require_free_name() const;

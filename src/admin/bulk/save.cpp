@@ -4,6 +4,7 @@
 
 #include "base/books.hpp"
 #include "base/cluster_id.hpp"
+#include "base/say.hpp"
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
@@ -14,7 +15,7 @@
 #include "client/dialer.hpp"
 #include "client/excerpt.hpp"
 #include "client/prefixes.hpp"
-#include "disk/snapshot_file.hpp"
+#include "disk/past_state.hpp"
 #include "layouts/record.hpp"
 #include "snapshot/excerpt.hpp"
 #include "snapshot/snapshot.hpp"
@@ -23,7 +24,6 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr Duration kTimeout = 30s;
-constexpr std::size_t kChunkBytes = 256 * 1024;
 
 // A node applies a write before it is on any disk, so a power cut could still take back a snapshot's end.
 // `await` returns once the primary shows that this cannot happen.
@@ -137,7 +137,7 @@ Sequence last_compared(const std::string& server, const client::Access& access) 
 }
 
 // Those that an import must declare. A pending one is left out, since its keys may not fit it.
-Layouts layouts_to_export(const table::Table& table, std::span<const std::string> prefixes) {
+Layouts layouts_to_export(disk::SpillingTable& table, std::span<const std::string> prefixes) {
   const Layouts all = layouts_in(table);
   Layouts exported;
   for (const Layout& layout : all.all()) {
@@ -150,7 +150,7 @@ Layouts layouts_to_export(const table::Table& table, std::span<const std::string
   return exported;
 }
 
-std::uint64_t write_rows(const table::Table& table, Sequence end, const ExportOptions& options,
+std::uint64_t write_rows(disk::SpillingTable& table, Sequence end, const ExportOptions& options,
                          OutputFile& output) {
   const Layouts layouts = layouts_to_export(table, options.prefixes);
   Manifest manifest{.sequence = end.value};
@@ -158,7 +158,10 @@ std::uint64_t write_rows(const table::Table& table, Sequence end, const ExportOp
   for (const Layout& layout : layouts.all())
     std::ranges::move(declarations_of(layout), std::back_inserter(manifest.layouts));
   for (const std::string& declaration : manifest.layouts) digest += digest_of_layout(declaration);
+  const client::Prefixes prefixes(options.prefixes);
+  const auto is_wanted = [&](const Row& row) { return options.prefixes.empty() || prefixes.cover(row.key); };
   for_each_row(table, "Summing", [&](const Row& row) {
+    if (!is_wanted(row)) return;
     digest += digest_of(row);
     ++manifest.rows;
   });
@@ -185,6 +188,7 @@ std::uint64_t write_rows(const table::Table& table, Sequence end, const ExportOp
       output);
   std::uint64_t rows = 0;
   for_each_row(table, "Writing", [&](const Row& row) {
+    if (!is_wanted(row)) return;
     ++rows == 1 && options.as_json ? write_first_json(with_layout(row)) : writer.add(row);
   });
   writer.finish();
@@ -193,16 +197,16 @@ std::uint64_t write_rows(const table::Table& table, Sequence end, const ExportOp
 }
 
 Sequence ask_for_excerpt(client::Connection& connection, const std::vector<std::string>& prefixes,
-                         client::ValueMap& values) {
+                         const client::OnChange& take) {
   std::vector<std::string_view> command{"EXPORT"};
   command.insert(command.end(), prefixes.begin(), prefixes.end());
   client::BulkStream stream(connection, command);
-  return client::load_excerpt(stream.source(), values);
+  return client::load_excerpt(stream.source(), take);
 }
 
 // The same, but the node sends its whole table, which takes the admin role.
 Sequence cut_excerpt(client::Connection& connection, const std::vector<std::string>& prefixes,
-                     client::ValueMap& values) {
+                     const client::OnChange& take) {
   client::BulkStream stream(connection, {"SNAPSHOT"});
   Buffer steps, start(1024);  // That is more than the preamble, and less than any snapshot.
   std::size_t taken = 0;
@@ -218,17 +222,17 @@ Sequence cut_excerpt(client::Connection& connection, const std::vector<std::stri
     }
     copy_bytes(Bytes(steps).subspan(std::exchange(taken, taken + to.size()), to.size()), to);
   };
-  return client::load_excerpt(source, values);
+  return client::load_excerpt(source, take);
 }
 
 // Mirrors that are admins, as they may be without passwords, can take every place for an EXPORT.
 Sequence load_prefixes(client::Connection& connection, const std::vector<std::string>& prefixes,
-                       client::ValueMap& values) try {
-  return ask_for_excerpt(connection, prefixes, values);
+                       const client::OnChange& take) try {
+  return ask_for_excerpt(connection, prefixes, take);
 } catch (const client::Rejected& refusal) {
   if (std::string_view(refusal.what()).find("ERR busy") == std::string_view::npos) throw;
   try {
-    return cut_excerpt(connection, prefixes, values);
+    return cut_excerpt(connection, prefixes, take);
   } catch (const client::Rejected& second) {
     if (std::string_view(second.what()).find("NOPERM") == std::string_view::npos) throw;
   }
@@ -237,10 +241,10 @@ Sequence load_prefixes(client::Connection& connection, const std::vector<std::st
 
 // It shows only what a read could, so it needs no more than the read role.
 Sequence fetch_excerpt(const std::string& server, const client::Access& access, const ExportOptions& options,
-                       client::ValueMap& values) {
+                       const client::OnChange& take) {
   client::Connection connection = client::dial(server, access, kTimeout);
   connection.info();  // Only this node's cluster can confirm it.
-  const Sequence end = load_prefixes(connection, options.prefixes, values);
+  const Sequence end = load_prefixes(connection, options.prefixes, take);
   confirm(connection, access, end, [&](client::Connection& primary) {
     watch_acknowledgements(primary, end);
     expect_undiscarded(primary, end);
@@ -248,7 +252,7 @@ Sequence fetch_excerpt(const std::string& server, const client::Access& access, 
   return end;
 }
 
-Exported finish_export(const table::Table& table, Sequence end, const ExportOptions& options,
+Exported finish_export(disk::SpillingTable& table, Sequence end, const ExportOptions& options,
                        OutputFile& output) {
   if (!options.half_loaded && is_half_loaded(table))
     fail(
@@ -258,23 +262,17 @@ Exported finish_export(const table::Table& table, Sequence end, const ExportOpti
   return {rows, end};
 }
 
-Exported export_excerpt(const std::string& server, const client::Access& access, const ExportOptions& options,
-                        OutputFile& output) {
-  client::ValueMap values;
-  const Sequence end = fetch_excerpt(server, access, options, values);
-  const auto for_each = [&](const auto& visit) {
-    for (std::uint64_t from = 0; (from = values.scan(from, visit)) != 0;) continue;
-  };
-  std::uint64_t bytes = 1 << 20;  // The smallest table.
-  for_each([&](const auto& entry) { bytes += table::Table::cost(entry.key_size, entry.value_size); });
-  table::Table table(bytes);
-  const client::Prefixes prefixes(options.prefixes);
-  for_each([&](const auto& entry) {
-    if (prefixes.cover(entry.key()) || entry.key() == Marker::kKey || entry.key() == layouts::kLayoutsKey)
-      require(table.put({table::Space::user, entry.key()}, to_bytes(entry.value()), end),
-              "the table is sized for its rows");
-  });
-  return finish_export(table, end, options, output);
+// A restore keeps such writes, and so makes them true. An export would only claim that they were.
+void expect_committed(disk::PastState& past, Sequence backed_up) {
+  const Sequence end = past.point.sequence;
+  if (past.backup.last_proven().value_or(backed_up) < backed_up)
+    say("warning: the backup is one node's last known state, whose last writes may never have been "
+        "acknowledged.\n");
+  if (!past.log || !past.log->voter()) return;
+  const Sequence committed = std::max(backed_up, disk::last_committed(*past.log->voter()));
+  if (committed >= end) return;
+  fail("{0}, and does not show that the writes after {1} took effect: name an archive, or give --until {1}",
+       past.log->describe_end(), committed.value);
 }
 
 }  // namespace
@@ -307,39 +305,55 @@ LastKnown back_up_last_known(const std::string& server, const client::Access& ac
   return {end, proven};
 }
 
-Fetched fetch_table(const std::string& server, const client::Access& access) {
+Sequence fetch_table(const std::string& server, const client::Access& access, disk::SpillingTable& table) {
   Download download(server, access);
   const Source source = [&](MutableBytes to) { download.read(to); };
-  auto table = std::make_unique<table::Table>(snapshot::read_preamble(source).capacity);
-  const Sequence end = snapshot::load(source, *table).sequence;
+  snapshot::read_preamble(source);
+  const Sequence end = table.load(source).sequence;
   download.finish(end);
-  return {std::move(table), end};
+  return end;
 }
 
-bool is_half_loaded(const table::Table& table) {
-  return table::is_unfinished_import(table.find({table::Space::user, Marker::kKey}));
+bool is_half_loaded(disk::SpillingTable& table) {
+  return table::is_unfinished_import(table.table_with(Marker::kKey).find({table::Space::user, Marker::kKey}));
 }
 
-void for_each_row(const table::Table& table, const char* step, const std::function<void(const Row&)>& visit) {
+void for_each_row(disk::SpillingTable& table, const char* step,
+                  const std::function<void(const Row&)>& visit) {
   Progress progress(step, table.used());
   // An earlier release let a user put anything under that key.
   const bool has_layouts = layouts_in(table).version() != layouts::Version::none;
   std::uint64_t covered = 0;
-  const table::Visitor visit_row = [&](const table::BareKey& key, const table::Entry& entry) {
+  table.for_each([&](const table::BareKey& key, const table::Entry& entry) {
     if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
     if (has_layouts && key.bytes == layouts::kLayoutsKey) return;
     visit(Row{key.bytes, to_text(entry.value)});
-    covered += table::Table::cost(key.bytes.size(), entry.value.size());
-  };
-  for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
-    cursor = table.scan(*cursor, kChunkBytes, visit_row);
+    progress.show(covered += table::Table::cost(key.bytes.size(), entry.value.size()));
+  });
 }
 
 Exported export_rows(const std::string& server, const client::Access& access, const ExportOptions& options,
                      OutputFile& output) {
-  if (!options.prefixes.empty()) return export_excerpt(server, access, options, output);
-  const Fetched fetched = fetch_table(server, access);
-  return finish_export(*fetched.table, fetched.sequence, options, output);
+  disk::SpillingTable table(output.spill_folder());
+  // An excerpt has no entry's number.
+  const client::OnChange take = [&](const Change& change) {
+    table.change({.kind = static_cast<writes::ChangeKind>(change.kind),
+                  .offset = change.offset,
+                  .key = change.key,
+                  .bytes = to_bytes(change.bytes)},
+                 Sequence{1});
+  };
+  const Sequence end = options.prefixes.empty() ? fetch_table(server, access, table)
+                                                : fetch_excerpt(server, access, options, take);
+  return finish_export(table, end, options, output);
+}
+
+Exported export_past(const disk::PastOptions& past, const ExportOptions& options, OutputFile& output) {
+  disk::PastState state(past, output.spill_folder());
+  const Sequence backed_up = state.point.sequence;
+  state.roll_forward();
+  expect_committed(state, backed_up);
+  return finish_export(state.table, state.point.sequence, options, output);
 }
 
 }  // namespace tidecast::bulk

@@ -4,7 +4,8 @@
 #include "bulk/output_file.hpp"
 #include "bulk/row_maker.hpp"
 #include "client/connection.hpp"
-#include "snapshot/blocks.hpp"
+#include "disk/past_options.hpp"
+#include "disk/spilling_table.hpp"
 
 namespace tidecast::bulk {
 
@@ -24,16 +25,11 @@ struct LastKnown {
 // From a node that need not serve, and with no word from a primary. The file says so.
 LastKnown back_up_last_known(const std::string& server, const client::Access& access, OutputFile& output);
 
-struct Fetched {
-  std::unique_ptr<table::Table> table;
-  Sequence sequence;
-};
-
-// Verified and acknowledged, as a backup is.
-Fetched fetch_table(const std::string& server, const client::Access& access);
-bool is_half_loaded(const table::Table& table);
+// Into an empty table. It is verified and acknowledged, as a backup is. Returns its number.
+Sequence fetch_table(const std::string& server, const client::Access& access, disk::SpillingTable& table);
+bool is_half_loaded(disk::SpillingTable& table);
 // Visits every key but Tidecast's own, and shows its progress as `step`.
-void for_each_row(const table::Table& table, const char* step, const std::function<void(const Row&)>& visit);
+void for_each_row(disk::SpillingTable& table, const char* step, const std::function<void(const Row&)>& visit);
 
 struct ExportOptions {
   bool as_json = false;
@@ -46,8 +42,8 @@ struct Exported {
   Sequence sequence;
 };
 
-// Needs as much memory as the table's contents.
 Exported export_rows(const std::string& server, const client::Access& access, const ExportOptions& options,
                      OutputFile& output);
+Exported export_past(const disk::PastOptions& past, const ExportOptions& options, OutputFile& output);
 
 }  // namespace tidecast::bulk

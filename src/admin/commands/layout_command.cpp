@@ -70,12 +70,10 @@ void send(client::Cluster& cluster, const std::vector<std::string>& words) try {
   fail("{}. It is safe to run this again", loss.what());
 }
 
-std::unique_ptr<table::Table> load_backup(const std::filesystem::path& path) {
+void load_backup(const std::filesystem::path& path, disk::SpillingTable& table) {
   disk::SnapshotFile file(path);
   if (file.needs_log()) fail("{} is a checkpoint that needs its voter's log: take a backup", path.string());
-  auto table = std::make_unique<table::Table>(file.capacity());
-  file.load(*table, nullptr);
-  return table;
+  file.load(table, nullptr);
 }
 
 void set_up_check(CLI::App& app) {
@@ -87,15 +85,19 @@ void set_up_check(CLI::App& app) {
   app.callback([=] {
     const layouts::Layouts given = joined(declarations.read());
     if (!*backup && !server.is_given()) throw CLI::RequiredError("--server or --backup");
-    const auto table = *backup ? load_backup(backup->as<std::string>())
-                               : bulk::fetch_table(server.server(), server.access()).table;
-    const layouts::Layouts layouts = given.all().empty() ? bulk::layouts_in(*table) : given;
+    disk::SpillingTable table(disk::spill_folder());
+    if (*backup) {
+      load_backup(backup->as<std::string>(), table);
+    } else {
+      bulk::fetch_table(server.server(), server.access(), table);
+    }
+    const layouts::Layouts layouts = given.all().empty() ? bulk::layouts_in(table) : given;
     if (layouts.all().empty())
       fail("no layout is declared there, so give those to check, as words or with --file");
     bulk::Audit audit(layouts, *all ? SIZE_MAX : kMostNamed);
-    bulk::for_each_row(*table, "Checking", [&](const bulk::Row& row) { audit.take(row.key, row.value); });
+    bulk::for_each_row(table, "Checking", [&](const bulk::Row& row) { audit.take(row.key, row.value); });
     answer("{}", audit.report());
-    if (bulk::is_half_loaded(*table))
+    if (bulk::is_half_loaded(table))
       say("warning: an import is unfinished, and its other rows are not checked.\n");
     if (audit.misfits() > 0) throw CLI::RuntimeError(kHasMisfits);
     if (audit.suspects() > 0) throw CLI::RuntimeError(kHasSuspects);

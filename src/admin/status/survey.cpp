@@ -211,8 +211,6 @@ Survey take_fresh_survey(const std::string& server, const client::Access& access
   for (const Instant began = Clock::now();;) {
     const Duration waited = Clock::now() - began;
     const std::vector<client::Fields> nodes = connection.nodes();
-    if (nodes.empty() || nodes.front().text("held_seq").empty())
-      fail("{} runs a release that does not say which writes it holds", server);
     Survey survey = make_survey(connection.info(), nodes);
     survey.server = server;
     const auto is_old = [&](const NodeStatus& node) { return is_older_than(survey, node, waited); };

@@ -1,21 +1,14 @@
 #include "disk/rebuild.hpp"
 
-#include <map>
-
 #include "base/cluster_id.hpp"
 #include "base/discard_gap.hpp"
 #include "base/random.hpp"
 #include "disk/fresh_start.hpp"
-#include "disk/log_reader.hpp"
-#include "disk/snapshot_file.hpp"
-#include "disk/stored_log.hpp"
+#include "disk/past_state.hpp"
 #include "disk/survivor.hpp"
 #include "log/lineage.hpp"
 #include "log/stamper.hpp"
-#include "snapshot/snapshot.hpp"
 #include "wal/writer.hpp"
-#include "writes/applier.hpp"
-#include "writes/changes.hpp"
 #include "writes/room.hpp"
 
 namespace tidecast::disk {
@@ -72,13 +65,13 @@ OpeningRecord make_seed_opening(const log::Point& end, const Seen& seen) {
 
 // A copy must end where a record of the live site does, and hold only what that site has acknowledged.
 void check_seed(const RestoreOptions& options, SnapshotFile& backup, std::optional<StoredLog>& old) {
-  if (options.until || options.until_unix_ns)
+  if (options.past.until || options.past.until_unix_ns)
     fail("a warm copy goes on to the live site's newest write: leave out --until and --until-time");
   if (old && old->voter())
     fail(
         "a voter's log may end with writes that were never acknowledged: name an archive, or leave out "
         "--log");
-  if (read_magic(options.backup) != kBackupMagic || !backup.cluster() || backup.last_proven())
+  if (read_magic(options.past.backup) != kBackupMagic || !backup.cluster() || backup.last_proven())
     fail("a warm copy needs a new backup from `tidecast backup`, without --last-known");
 }
 
@@ -89,89 +82,6 @@ Rebuilt append(OpeningRecord opening, wal::Catalog& catalog, std::uint64_t segme
   writer.append(bytes_of(opening));
   return {opening.header.previous, opening.header.last(), opening.header.epoch, opening.header.previous_epoch,
           opening.first_discarded - 1};
-}
-
-// The epochs that a folder knows of, up to the first that starts at or after `position`.
-log::History history_around(Contents& old, Position position) {
-  std::map<Position, log::EpochStart> starts;
-  for (const log::EpochStart& start : old.checkpoint.end.history.entries()) starts[start.position] = start;
-  Position at = old.catalog.summary().start;
-  old.for_each_record(at, [&](const log::Record& record) {
-    if (record.header.kind == log::RecordKind::opening)
-      starts[at] = {record.header.epoch, at, load<log::Opening>(record.body.data()).tag};
-    at = at + record.header.size;
-  });
-  log::History history;
-  for (const auto& [begins, start] : starts) {
-    history.push(start);
-    if (begins >= position) break;
-  }
-  return history;
-}
-
-// A power cut can take back a backup's last records if they use no number, as a mark does. If it has only
-// such after `parting`, this moves its point back there, which is the same state.
-bool return_to(Position parting, Contents& old, log::Point& point) {
-  const auto summary = old.catalog.summary();
-  if (parting < summary.start) return false;
-  LogReader reader(old.catalog, parting, summary.end);
-  Bytes records = reader.next();
-  const std::optional<log::Record> opening = log::take_record(records);
-  if (!opening || opening->header.previous != point.sequence) return false;
-  point.position = parting;
-  point.epoch = opening->header.previous_epoch;
-  while (point.history.size > 0 && point.history.entries().back().position >= parting) --point.history.size;
-  return true;
-}
-
-// A voter's log shows by its epochs whose it is. If the start of the backup's epoch is no longer among them,
-// the cluster's id does, and each record must still follow the last. Returns its newest epoch.
-Epoch check_voter(StoredLog& log, log::Point& point, ClusterId backed_up) {
-  Contents& old = *log.voter();
-  const log::Point old_end = old.find_end();
-  std::optional<Position> shared = log::shared_prefix(point, old_end.history);
-  if (!shared) shared = log::shared_prefix(point, history_around(old, point.position));
-  const bool is_same = shared ? *shared == point.position || return_to(*shared, old, point)
-                              : backed_up && backed_up == log.cluster();
-  if (!is_same)
-    fail("the log of {} is not of the backup's history: name a voter of the cluster that was backed up",
-         log.name());
-  return std::max(old_end.epoch, old.promise.epoch);
-}
-
-Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
-  if (!backed_up)
-    fail(
-        "this backup does not say which cluster it is of: an archive needs one made by `tidecast backup` "
-        "0.4.0 or later");
-  if (archive.cluster() && backed_up != archive.cluster()) {
-    fail("{} is the archive of cluster {}, and the backup is of {}", archive.name(),
-         to_string(archive.cluster()), to_string(backed_up));
-  }
-  return archive.last() ? archive.last()->epoch : Epoch{};
-}
-
-// The last write before the first that is stamped after `unix_ns`. A log that ends earlier cannot show
-// whether the cluster was idle or went on without it.
-Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& backup) {
-  std::optional<Sequence> last;
-  std::optional<log::RecordHeader> reached;
-  log.for_each_record(backup.sequence, [&](const log::Record& record) {
-    // Times are shown in microseconds.
-    if (!reached && log::reaches_time(record.header, unix_ns / 1000 * 1000)) reached = record.header;
-    if (record.header.unix_ns <= unix_ns) last = record.header.last();
-    return !log::reaches_time(record.header, unix_ns + 1);
-  });
-  log.expect_to_prove_time(reached);
-  if (!last || backup.latest_unix_ns > unix_ns || log.reaches_time_by(unix_ns + 1, backup.sequence))
-    fail("the backup may hold writes from after that time: use an older backup");
-  if (backup.lacks_older_times && !log.vouches_for(unix_ns + 1)) {
-    fail(
-        "nothing shows that the backup's writes of 0.7.0 or earlier are all stamped before that time: unless "
-        "a clock was set back over it, give --until {} in place of --until-time",
-        last->value);
-  }
-  return *last;
 }
 
 // The new cluster also passes the numbers of the part of the log that is left out.
@@ -214,63 +124,9 @@ ClusterId book_at(const log::Point& point, StoredLog& old, Epoch newest, Cluster
   return found ? found : backed_up;
 }
 
-using Misfits = writes::Applier::Misfits;
-
-// It shows only once the table holds part of it.
-struct MetMisfit {};
-
-// Applies the old log to the state at `point`.
-Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backed_up, table::Table& table,
-                  log::Point& point, Misfits misfits) {
-  const std::string name = old.name();
-  const Epoch epoch = old.voter() ? check_voter(old, point, backed_up) : check_archive(old, backed_up);
-  const Sequence first = options.until || options.until_unix_ns ? old.oldest() : old.first();
-  if (point.sequence.next() < first) {
-    fail("the log of {} starts at write {}, and the backup ends at {}: use a newer backup{}", name,
-         first.value, point.sequence.value, old.voter() ? ", or that folder's checkpoint" : "");
-  }
-  const Sequence end = old.end();
-  if (point.sequence > end) {
-    fail("{}, before the backup's write {}: name another, or leave out --log", old.describe_end(),
-         point.sequence.value);
-  }
-  if (options.until > end) fail("{}, before write {}", old.describe_end(), options.until->value);
-
-  const Sequence until =
-      options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point) : options.until.value_or(end);
-  const bool is_unnamed = !old.voter() && !old.cluster();
-  if (is_unnamed) old.expect_to_match(table, point, backed_up, options.log_cluster);
-  writes::Applier applier(table, misfits);
-  old.for_each_record(point.sequence, [&](const log::Record& whole) {
-    if (point.sequence >= until) return false;
-    if (is_within(whole.header, point.epoch, point.sequence)) return true;
-    const log::Record record = writes::cut_after(whole, until);
-    pass_idle_epochs(point, record.header);
-    point.advance(record);
-    if (applier.apply(record)) return point.sequence < until;  // A gap may follow.
-    const std::optional<Sequence> misfit = applier.take_misfit();
-    if (misfit && is_unnamed)
-      fail("write {} of {} does not fit the backup: is it of that cluster?", misfit->value, name);
-    if (misfit) throw MetMisfit{};
-    fail(
-        "write {} in the log of {} does not fit the table: if `memory` was raised since the backup, give "
-        "--memory",
-        record.header.first().value, name);
-  });
-  for (const Sequence write : applier.left_out()) {
-    fmt::print(
-        stderr,
-        "Write {} patches bytes that the book does not have, so all of it is left out, as on a node.\n",
-        write.value);
-  }
-  if (point.site && end - point.sequence > kLeastDiscardGap) note_later_promotions(old, point);
-  return {std::max(epoch, point.epoch), end, old.last() ? time_of(*old.last()) : WallTime{}};
-}
-
 // A table takes a little more than its capacity. One that is made smaller also keeps its room for clients'
 // names.
-void expect_room(const table::Table& table, std::uint64_t backups_memory) {
-  const std::uint64_t memory = table.capacity();
+void expect_room(const SpillingTable& table, std::uint64_t memory, std::uint64_t backups_memory) {
   const writes::Room room(memory);
   if (table.used() <= (memory < backups_memory ? room.values : room.known_names)) return;
   const std::uint64_t kept = std::min(table.used() / 15 + 1, writes::Room::kMostKept);
@@ -299,51 +155,43 @@ std::string describe_log_end(const Rebuilt& rebuilt) {
 Rebuilt restore(const RestoreOptions& options) {
   const Folder folder(options.folder, Folder::Access::create);
   folder.begin_restore();
-  SnapshotFile backup(options.backup);
-  std::optional<StoredLog> old;
-  if (!options.log.empty()) old.emplace(options.log);
-  const bool takes_whole_log = old && !options.until && !options.until_unix_ns;
-  if (takes_whole_log) old->expect_no_lost_end();
-
-  table::Table table(options.memory.value_or(backup.capacity()));
-  wal::Catalog* const voters_log = old && old->voter() ? &old->voter()->catalog : nullptr;
-  log::Point point = backup.load(table, voters_log);
+  PastState past(options.past, spill_folder(options.folder));
+  SnapshotFile& backup = past.backup;
+  std::optional<StoredLog>& old = past.log;
+  log::Point& point = past.point;
+  const std::uint64_t memory = options.memory.value_or(backup.capacity());
+  if (memory > table::Table::kMaxCapacity)
+    fail("a table of {} bytes is too large: the limit is {} GiB", memory, table::Table::kMaxCapacity >> 30);
+  if (past.table.used() > table::Table::limit(memory)) {
+    fail("cannot load {}: the snapshot does not fit in a table of {} bytes: raise `memory`",
+         options.past.backup.string(), memory);
+  }
   if (options.warm) check_seed(options, backup, old);
   // A checkpoint may end among writes whose numbers only its log shows to be discarded.
-  const Sequence backed_up =
-      read_magic(options.backup) == kBackupMagic ? backup.last_proven().value_or(point.sequence) : Sequence{};
-  if (options.until && *options.until < point.sequence) {
-    fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
-         options.until->value);
-  }
+  const Sequence backed_up = read_magic(options.past.backup) == kBackupMagic
+                                 ? backup.last_proven().value_or(point.sequence)
+                                 : Sequence{};
   const Epoch backed_up_in = point.epoch;
-  Seen seen{point.epoch, point.sequence};
-  try {
-    if (old) seen = roll_forward(options, *old, backup.cluster(), table, point, Misfits::stop);
-  } catch (const MetMisfit&) {
-    point = SnapshotFile(options.backup).load(table, voters_log);
-    seen = roll_forward(options, *old, backup.cluster(), table, point, Misfits::leave_out);
-  }
-  if (options.until && *options.until > point.sequence) {
-    fail("the backup ends at write {}, before {}: name an archive or a voter's old folder with --log",
-         point.sequence.value, options.until->value);
-  }
+  past.roll_forward(memory);
+  if (old && point.site && old->end() - point.sequence > kLeastDiscardGap) note_later_promotions(*old, point);
+  Seen seen{past.newest_epoch, old ? old->end() : point.sequence};
+  if (old && old->last()) seen.time = time_of(*old->last());
   const ClusterId cluster =
       old ? cluster_at(point, *old, seen.epoch, backup.cluster(), backed_up_in) : backup.cluster();
   const ClusterId book = old ? book_at(point, *old, seen.epoch, backup.cluster()) : backup.cluster();
   if (!options.warm) options.check_site(point.site, cluster);
-  expect_room(table, backup.capacity());
+  expect_room(past.table, memory, backup.capacity());
   const log::Site site = options.warm ? site_of_seed(point, backup.cluster()) : point.site;
   point.site = options.warm ? site : log::Site{};
   if (!options.warm) point.capacity = 0;  // The new cluster's voters set their own.
-  seen.time = std::max(seen.time, modified(options.backup));
+  seen.time = std::max(seen.time, modified(options.past.backup));
   const Sequence committed = old ? last_sure(*old, backed_up, point.sequence) : backed_up;
   const OpeningRecord opening =
       options.warm ? make_seed_opening(point, seen)
                    : make_opening(point, site.book_or(book), committed, seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
-  snapshot::write_still(table, point, [&](Bytes bytes) { checkpoint.append(bytes); });
+  past.table.save(memory, point, [&](Bytes bytes) { checkpoint.append(bytes); });
   checkpoint.finish();
   const CheckpointLabel label{.has_log = 1, .end = point};
   checkpoint.publish(folder.checkpoint(), label);
@@ -352,7 +200,7 @@ Rebuilt restore(const RestoreOptions& options) {
   rebuilt.site = site;
   rebuilt.is_warm = options.warm;
   rebuilt.is_from_last_known = backup.last_proven().has_value();
-  if (takes_whole_log) rebuilt.log_end = reached_end(old->is_torn());
+  if (old && options.past.takes_whole_log()) rebuilt.log_end = reached_end(old->is_torn());
   PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true, .origin = cluster}, catalog.end());
   folder.end_restore();
   return rebuilt;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 
+#include "disk/past_options.hpp"
 #include "log/site.hpp"
 
 namespace tidecast::disk {
@@ -27,16 +28,12 @@ struct Rebuilt {
 };
 
 struct RestoreOptions {
-  std::filesystem::path backup;
-  std::filesystem::path folder;  // Unused so far.
-  std::filesystem::path log;     // An archive or a stopped voter's folder to roll forward from. Only read.
-  std::optional<Sequence> until;
+  PastOptions past;
+  std::filesystem::path folder;         // Unused so far.
   std::optional<std::uint64_t> memory;  // The new cluster's. Default: that of the node that gave the backup.
-  std::optional<std::int64_t> until_unix_ns;  // Stops before the first write that is stamped later.
-  bool ignores_dates = false;                 // See plan_fresh_start().
+  bool ignores_dates = false;           // See plan_fresh_start().
   // Seeds a warm copy of the cluster that was backed up. It keeps that book, and discards no number.
   bool warm = false;
-  ClusterId log_cluster;  // As the operator states it, for an archive that names none.
   // Unless `warm`, it gets the last site record that is restored, and the old cluster's id. It may throw.
   std::function<void(const log::Site&, ClusterId)> check_site = [](const log::Site&, ClusterId) {};
 };

@@ -30,7 +30,7 @@ class RebuildTest : public testing::Test {
   }
 
   void back_up(const Log& source) const {
-    std::ofstream file(options.backup, std::ios::binary);
+    std::ofstream file(options.past.backup, std::ios::binary);
     source.write_snapshot([&](Bytes bytes) { file << to_text(bytes); });
     file << to_text(bytes_of(BackupTrailer{ClusterId{7}}));
   }
@@ -44,7 +44,8 @@ class RebuildTest : public testing::Test {
   void expect_rebuilt(const fs::path& folder, const Rebuilt& rebuilt, Sequence kept) const {
     Voter voter({.folder = folder});
     EXPECT_EQ(rebuilt.kept, kept);
-    const ClusterId origin = folder == options.folder ? read_holding(options.backup).cluster : ClusterId{};
+    const ClusterId origin =
+        folder == options.folder ? read_holding(options.past.backup).cluster : ClusterId{};
     EXPECT_EQ(voter.disk.recovered().promise,
               (log::Promise{.epoch = rebuilt.epoch, .founded = true, .origin = origin}));
     EXPECT_EQ(voter.table.applied(), kept);
@@ -64,17 +65,17 @@ class RebuildTest : public testing::Test {
   Scratch scratch;
   Log log{1};
   fs::path old = scratch / "old";
-  RestoreOptions options{.backup = scratch / "backup", .folder = scratch / "new"};
+  RestoreOptions options{.past = {.backup = scratch / "backup"}, .folder = scratch / "new"};
 };
 
 TEST_F(RebuildTest, AWarmSeedKeepsItsBookAndNumbersUntilItIsRecovered) {
   options.warm = true;
-  options.log = old;
+  options.past.log = old;
   EXPECT_THAT(restore_error(), HasSubstr("never acknowledged"));
-  options.log.clear();
-  options.until = Sequence{5};
+  options.past.log.clear();
+  options.past.until = Sequence{5};
   EXPECT_THAT(restore_error(), HasSubstr("leave out --until"));
-  options.until.reset();
+  options.past.until.reset();
   restore(options);
   const auto start = [&] {
     Voter voter({.folder = options.folder});
@@ -95,18 +96,18 @@ TEST_F(RebuildTest, RestoresABackupOnce) {
 }
 
 TEST_F(RebuildTest, NothingStartsFromARestoreThatDidNotFinishUntilItIsRunAgain) {
-  options.until = Sequence{6};
+  options.past.until = Sequence{6};
   EXPECT_THAT(error_of([&] { restore(options); }), HasSubstr("--log"));
   EXPECT_THAT(error_of([&] { const Voter voter({.folder = options.folder}); }),
               HasSubstr("has not finished"));
   EXPECT_THAT(error_of([&] { found(options.folder); }), HasSubstr("has not finished"));
   EXPECT_THAT(error_of([&] { facts(options.folder); }), HasSubstr("has not finished"));
-  options.until.reset();
+  options.past.until.reset();
   expect_rebuilt(options.folder, restore(options), Sequence{5});
 }
 
 TEST_F(RebuildTest, NothingStartsFromARestoreWhoseBackupIsMissing) {
-  fs::remove(options.backup);
+  fs::remove(options.past.backup);
   EXPECT_THAT(restore_error(), HasSubstr("cannot open"));
   EXPECT_THAT(error_of([&] { const Voter voter({.folder = options.folder}); }),
               HasSubstr("has not finished"));
@@ -142,8 +143,8 @@ TEST_F(RebuildTest, NoLossOfASegmentThatTheCheckpointHasPassedBlocksASurvivor) {
       log.write(4, 20'000);
   }
   const fs::path survivor = scratch / "survivor";
-  options.log = survivor;
-  options.backup = survivor / "checkpoint";
+  options.past.log = survivor;
+  options.past.backup = survivor / "checkpoint";
   using Harm = std::function<void(const fs::path&)>;
   const auto harm_copy = [&](const Harm& harm, std::uint64_t segment) {
     for (const fs::path& folder : {survivor, options.folder}) fs::remove_all(folder);
@@ -175,7 +176,7 @@ TEST_F(RebuildTest, NoDamagedSpareBlocksASurvivor) {
   const std::uint64_t spare = wal::survey(old, 0).next_number;
   for (const std::uint64_t number : {spare, spare + 1})
     std::ofstream(wal::segment_path(old, number)) << std::string(wal::kBlock, 'x');
-  options.log = old;
+  options.past.log = old;
   EXPECT_THAT(error_of([&] { facts(old); }), HasSubstr(wal::segment_name(spare)));
   expect_rebuilt(options.folder, restore(options), Sequence{11});
   expect_rebuilt(old, recover_accepting_loss(old), Sequence{11});
@@ -191,8 +192,8 @@ TEST_F(RebuildTest, DamageToTheCheckpointsLastWriteInTheLogBlocksNoRestore) {
   log.write(1, 100);
   Voter({.folder = old}).sync(log);
   ruin_batch(wal::segment_path(old, 1), wal::kBlock + 100);
-  options.log = old;
-  options.backup = old / "checkpoint";
+  options.past.log = old;
+  options.past.backup = old / "checkpoint";
   expect_rebuilt(options.folder, restore(options), Sequence{12});
 }
 
@@ -204,17 +205,18 @@ TEST_F(RebuildTest, AnArchiveThatCannotNameItsLastBatchFails) {
 }
 
 TEST_F(RebuildTest, AnArchiveThatHasLostItsLastBatchIsUsedOnlyUpToANumberBeforeIt) {
-  options.log = scratch / "archive";
+  options.past.log = scratch / "archive";
   const Position first = log.end().position;
   log.write(1, 100);
   const auto archive = [&](Position from, Position to) {
-    ArchiveWriter(options.log, ClusterId{7}).append(log.range(from, to));
+    ArchiveWriter(options.past.log, ClusterId{7}).append(log.range(from, to));
   };
   archive({}, first);
   archive(first, log.end().position);
-  const fs::path newest = wal::segment_path(options.log, wal::segment_numbers(options.log).back());
+  const fs::path newest = wal::segment_path(options.past.log, wal::segment_numbers(options.past.log).back());
   const auto expect_refusal = [&] {
-    EXPECT_THAT(error_of([&] { facts(options.log); }), HasSubstr("writes after 11, which cannot be read"));
+    EXPECT_THAT(error_of([&] { facts(options.past.log); }),
+                HasSubstr("writes after 11, which cannot be read"));
     EXPECT_THAT(restore_error(), HasSubstr("--until 11"));
   };
   for (const std::size_t offset : {0UL, sizeof(wal::BatchHeader)}) {
@@ -223,15 +225,16 @@ TEST_F(RebuildTest, AnArchiveThatHasLostItsLastBatchIsUsedOnlyUpToANumberBeforeI
     ruin_batch(newest, wal::kBlock + offset);
   }
   fs::resize_file(newest, 1 << 20);
-  EXPECT_THAT(error_of([&] { facts(options.log); }), HasSubstr(newest.string() + " is damaged"));
+  EXPECT_THAT(error_of([&] { facts(options.past.log); }), HasSubstr(newest.string() + " is damaged"));
   EXPECT_THAT(restore_error(), HasSubstr("--until 11"));
-  EXPECT_EQ(restore({options.backup, scratch / "part", options.log, Sequence{11}}).kept, Sequence{11});
+  EXPECT_EQ(restore({{options.past.backup, options.past.log, Sequence{11}}, scratch / "part"}).kept,
+            Sequence{11});
   fs::remove(newest);
   expect_refusal();
-  options.until = Sequence{11};
-  EXPECT_EQ(restore(options).kept, options.until);
+  options.past.until = Sequence{11};
+  EXPECT_EQ(restore(options).kept, options.past.until);
   archive(first, log.end().position);
-  EXPECT_EQ(facts(options.log)["tail"], "whole");
+  EXPECT_EQ(facts(options.past.log)["tail"], "whole");
 }
 
 TEST_F(RebuildTest, InspectKnowsAnArchivesLabel) {
@@ -240,14 +243,14 @@ TEST_F(RebuildTest, InspectKnowsAnArchivesLabel) {
 }
 
 TEST_F(RebuildTest, RollsForwardToTheEndOfALog) {
-  options.log = old;
+  options.past.log = old;
   expect_rebuilt(options.folder, restore(options), Sequence{11});
   EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
 }
 
 TEST_F(RebuildTest, RollsForwardToAWriteInsideARecord) {
-  options.log = old;
-  options.until = Sequence{8};
+  options.past.log = old;
+  options.past.until = Sequence{8};
   expect_rebuilt(options.folder, restore(options), Sequence{8});
   Log shorter(1);  // The same seed gives the same writes.
   shorter.open(Epoch{1});
@@ -257,17 +260,17 @@ TEST_F(RebuildTest, RollsForwardToAWriteInsideARecord) {
 }
 
 TEST_F(RebuildTest, RefusesANumberThatItCannotReach) {
-  options.until = Sequence{6};
+  options.past.until = Sequence{6};
   EXPECT_THAT(restore_error(), HasSubstr("--log"));
-  options.log = old;
-  options.until = Sequence{4};
+  options.past.log = old;
+  options.past.until = Sequence{4};
   EXPECT_THAT(restore_error(), HasSubstr("older backup"));
-  options.until = Sequence{12};
+  options.past.until = Sequence{12};
   EXPECT_THAT(restore_error(), HasSubstr("ends at write 11"));
 }
 
 TEST_F(RebuildTest, RefusesALogThatDoesNotContinueTheBackup) {
-  options.log = old;
+  options.past.log = old;
   Voter({.folder = old}).install(log);
   EXPECT_THAT(restore_error(), HasSubstr("newer backup"));
   log.write(1, 1);
@@ -281,7 +284,7 @@ TEST_F(RebuildTest, RefusesALogThatDoesNotContinueTheBackup) {
 
 // A node applies a mark before any disk has it, so a power cut can take it back from under a backup.
 TEST_F(RebuildTest, RollsForwardFromALogThatLacksOnlyTheBackupsRecordsWithoutANumber) {
-  options.log = old;
+  options.past.log = old;
   const log::Point synced = log.end();
   Log backed_up = log;
   log.open(Epoch{3}, 1 << 26);
@@ -306,11 +309,11 @@ TEST_F(RebuildTest, RollsForwardFromALogThatLacksOnlyTheBackupsRecordsWithoutANu
 
 TEST_F(RebuildTest, ALastKnownStateKeepsItsWritesAndLosesItsUnprovenNumbers) {
   {
-    std::ofstream file(options.backup, std::ios::binary);
+    std::ofstream file(options.past.backup, std::ios::binary);
     log.write_snapshot([&](Bytes bytes) { file << to_text(bytes); });
     file << to_text(bytes_of(LastKnownTrailer{.body = {ClusterId{7}, Sequence{8}}}));
   }
-  EXPECT_THAT(facts(options.backup)["last known"], HasSubstr("up to write 8"));
+  EXPECT_THAT(facts(options.past.backup)["last known"], HasSubstr("up to write 8"));
   EXPECT_EQ(restore(options).kept, Sequence{11});
   Voter voter({.folder = options.folder});
   EXPECT_EQ(voter.table.hash(), log.hash_at(log.end().position));
@@ -318,14 +321,14 @@ TEST_F(RebuildTest, ALastKnownStateKeepsItsWritesAndLosesItsUnprovenNumbers) {
   EXPECT_FALSE(voter.table.is_discarded(Sequence{8}));
   EXPECT_TRUE(voter.table.is_discarded(Sequence{9}));
 
-  const std::uint64_t size = fs::file_size(options.backup);
+  const std::uint64_t size = fs::file_size(options.past.backup);
   for (std::uint64_t byte = size - sizeof(LastKnownTrailer); byte < size; ++byte) {
-    flip_byte(options.backup, byte);
-    EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("is damaged"));
-    flip_byte(options.backup, byte);
+    flip_byte(options.past.backup, byte);
+    EXPECT_THAT(error_of([&] { facts(options.past.backup); }), HasSubstr("is damaged"));
+    flip_byte(options.past.backup, byte);
   }
-  fs::resize_file(options.backup, size - sizeof(LastKnownTrailer) + sizeof(BackupTrailer));
-  EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("cut short"));
+  fs::resize_file(options.past.backup, size - sizeof(LastKnownTrailer) + sizeof(BackupTrailer));
+  EXPECT_THAT(error_of([&] { facts(options.past.backup); }), HasSubstr("cut short"));
 }
 
 TEST_F(RebuildTest, ARecoveryAddsNothingToWhatASurvivorHolds) {
@@ -336,7 +339,7 @@ TEST_F(RebuildTest, ARecoveryAddsNothingToWhatASurvivorHolds) {
 }
 
 TEST_F(RebuildTest, RollsForwardThroughMoreEpochsThanAHistoryHolds) {
-  options.log = old;
+  options.past.log = old;
   for (std::uint64_t epoch = 2; epoch < 2 * log::History::kMost; ++epoch) log.open(Epoch{epoch});
   Voter({.folder = old}).sync(log);
   expect_rebuilt(options.folder, restore(options), log.end().sequence);
@@ -362,9 +365,9 @@ TEST_F(RebuildTest, RollsForwardThroughOpeningsThatUseNoNumber) {
     voter.sync(log);
     EXPECT_EQ(voter.disk.read_from(Sequence{12})->position(), log.committed());
   }
-  options.log = old;
-  for (const fs::path& start : {fs::path(options.backup), old / "checkpoint"}) {
-    options.backup = start;
+  options.past.log = old;
+  for (const fs::path& start : {fs::path(options.past.backup), old / "checkpoint"}) {
+    options.past.backup = start;
     fs::remove_all(options.folder);
     expect_rebuilt(options.folder, restore(options), Sequence{13});
     EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
@@ -372,10 +375,10 @@ TEST_F(RebuildTest, RollsForwardThroughOpeningsThatUseNoNumber) {
 }
 
 TEST_F(RebuildTest, RefusesATimeThatTheLogDoesNotReach) {
-  options.log = old;
-  options.until_unix_ns = 1000;
+  options.past.log = old;
+  options.past.until_unix_ns = 1000;
   EXPECT_THAT(restore_error(), HasSubstr("ends at write 11, stamped 1970-01-01T00:00:00.000000Z"));
-  options.until_unix_ns = 999;
+  options.past.until_unix_ns = 999;
   expect_rebuilt(options.folder, restore(options), Sequence{11});
 }
 
@@ -384,8 +387,8 @@ TEST_F(RebuildTest, OnlyACommittedRecordShowsThatAVotersLogReachesATime) {
   log.unix_ns = 9000;  // As a primary stamps it that wakes after it was replaced.
   log.write(1, 100);
   Voter({.folder = old}).sync(log);
-  options.log = old;
-  options.until_unix_ns = 5000;
+  options.past.log = old;
+  options.past.until_unix_ns = 5000;
   EXPECT_THAT(restore_error(), HasSubstr("may lack earlier writes"));
   log.commit();
   log.write(1, 100);
@@ -394,9 +397,9 @@ TEST_F(RebuildTest, OnlyACommittedRecordShowsThatAVotersLogReachesATime) {
 }
 
 TEST_F(RebuildTest, ACheckpointTakenUnderWritesNeedsItsLog) {
-  options.backup = old / "checkpoint";
+  options.past.backup = old / "checkpoint";
   // Another checkpoint may follow the first, and see no write.
-  while (!fs::exists(options.backup) || !facts(options.backup).contains("needs the log from")) {
+  while (!fs::exists(options.past.backup) || !facts(options.past.backup).contains("needs the log from")) {
     Voter voter({.folder = old, .checkpoint_after = 100'000});
     while (voter.disk.statistics().checkpoints == 0) {
       log.write(2, 10'000);
@@ -405,19 +408,19 @@ TEST_F(RebuildTest, ACheckpointTakenUnderWritesNeedsItsLog) {
   }
   EXPECT_EQ(facts(old)["result"], "no damage found");
   EXPECT_THAT(restore_error(), HasSubstr("--log"));
-  options.log = old;
+  options.past.log = old;
   expect_rebuilt(options.folder, restore(options), log.end().sequence);
   EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
 }
 
 TEST_F(RebuildTest, RefusesADamagedBackup) {
-  const std::uint64_t size = fs::file_size(options.backup);
+  const std::uint64_t size = fs::file_size(options.past.backup);
   for (const std::uint64_t cut : {size + 1, size - 1, size - sizeof(BackupTrailer), 20UL}) {
-    fs::resize_file(options.backup, cut);
+    fs::resize_file(options.past.backup, cut);
     EXPECT_THAT(restore_error(), HasSubstr("is damaged"));
-    EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("is damaged"));
+    EXPECT_THAT(error_of([&] { facts(options.past.backup); }), HasSubstr("is damaged"));
   }
-  fs::resize_file(options.backup, 0);
+  fs::resize_file(options.past.backup, 0);
   EXPECT_THAT(restore_error(), HasSubstr("not a Tidecast backup"));
 }
 
@@ -452,14 +455,14 @@ TEST_F(RebuildTest, OnlyNumbersThatTheLogShowsAsCommittedStay) {
   };
   const auto restore_until = [&](Sequence until) {
     fs::remove_all(options.folder);
-    options.until = until;
+    options.past.until = until;
     EXPECT_EQ(restore(options).kept, until);
     return options.folder;
   };
   log.commit();
   log.write(3, 100);
   Voter({.folder = old}).sync(log);
-  options.log = old;
+  options.past.log = old;
   expect_to_stay(restore_until({8}), {8});
   expect_to_stay(restore_until({14}), {11});
   EXPECT_THAT(describe(recover_accepting_loss(old)), HasSubstr("the writes after 11 were committed"));
@@ -468,10 +471,10 @@ TEST_F(RebuildTest, OnlyNumbersThatTheLogShowsAsCommittedStay) {
 
   // The folder of a restore has a checkpoint that ends among such numbers.
   fs::rename(options.folder, scratch / "restored");
-  options.log = scratch / "restored";
-  options.backup = options.log / "checkpoint";
+  options.past.log = scratch / "restored";
+  options.past.backup = options.past.log / "checkpoint";
   expect_to_stay(restore_until({13}), {11});
-  options.log.clear();
+  options.past.log.clear();
   expect_to_stay(restore_until({13}), {0});
 }
 
@@ -484,8 +487,8 @@ TEST_F(RebuildTest, ARecoveryBeforeTheCheckpointStillDiscardsItsNumbers) {
     voter.disk.set_acknowledged(voter.end);
     voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
   }
-  options.log = old;
-  options.until = Sequence{8};
+  options.past.log = old;
+  options.past.until = Sequence{8};
   EXPECT_EQ(restore(options).committed, Sequence{5});
 }
 
@@ -511,7 +514,7 @@ TEST_F(RebuildTest, NoLastBatchIsLeftOutInSilence) {
     } else {
       EXPECT_EQ(facts(cut)["tail"] == "whole", tail == Tail::whole);
     }
-    options.log = cut;
+    options.past.log = cut;
     for (const Rebuilt& rebuilt : {restore(options), recover_accepting_loss(cut)}) {
       EXPECT_THAT(describe(rebuilt), HasSubstr("ended at write 12 in epoch 1, and cannot show"));
       EXPECT_EQ(describe(rebuilt).find("may have been acknowledged") != std::string::npos,
@@ -541,7 +544,7 @@ TEST_F(RebuildTest, InspectKnowsEveryKindOfFile) {
   frame::generate_key_file(scratch / "key");
   const table::Table table(scratch / "table", kCapacity);
   EXPECT_THAT(facts(old)["log ends at"], HasSubstr("write 11 in epoch 1"));
-  EXPECT_EQ(facts(options.backup)["state at"], "write 5 in epoch 1");
+  EXPECT_EQ(facts(options.past.backup)["state at"], "write 5 in epoch 1");
   EXPECT_EQ(facts(options.folder / "checkpoint")["state at"], "write 5 in epoch 1");
   EXPECT_EQ(facts(options.folder / "promise")["founded"], "yes");
   EXPECT_EQ(facts(wal::segment_path(old, 1))["positions"], fmt::format("0 to {}", log.end().position.value));

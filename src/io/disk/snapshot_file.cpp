@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "disk/log_reader.hpp"
+#include "disk/spilling_table.hpp"
 #include "legacy/snapshots.hpp"
 #include "snapshot/snapshot.hpp"
 
@@ -81,7 +82,7 @@ SnapshotFile::SnapshotFile(const fs::path& path) : path_(path), ahead_(snapshot_
   has_trailer_ = read_magic(path) == kBackupMagic && legacy::backup_has_trailer(preamble.version);
 }
 
-log::Point SnapshotFile::load(table::Table& table, wal::Catalog* log) {
+log::Point SnapshotFile::load_with(wal::Catalog* log, const auto& load) {
   std::optional<LogReader> reader;
   snapshot::OmittedRecords omitted;
   if (needs_log()) {
@@ -92,10 +93,18 @@ log::Point SnapshotFile::load(table::Table& table, wal::Catalog* log) {
     omitted = [&](std::uint64_t most) { return reader->next(most); };
   }
   return blaming_file([&] {
-    const log::Point end = snapshot::load(source_, table, omitted);
+    const log::Point end = load(omitted);
     expect_end();
     return end;
   });
+}
+
+log::Point SnapshotFile::load(table::Table& table, wal::Catalog* log) {
+  return load_with(log, [&](const auto& omitted) { return snapshot::load(source_, table, omitted); });
+}
+
+log::Point SnapshotFile::load(SpillingTable& table, wal::Catalog* log) {
+  return load_with(log, [&](const auto& omitted) { return table.load(source_, omitted); });
 }
 
 snapshot::End SnapshotFile::check() {

@@ -7,6 +7,8 @@
 
 namespace tidecast::disk {
 
+class SpillingTable;
+
 constexpr std::string_view kBackupMagic = "TIDESNAP";
 
 // Follows a backup's snapshot, once its last write is acknowledged. It names the cluster.
@@ -45,6 +47,7 @@ class SnapshotFile {
 
   // `log` may be null unless needs_log().
   log::Point load(table::Table& table, wal::Catalog* log);
+  log::Point load(SpillingTable& table, wal::Catalog* log);
   // Checks every checksum, without the memory for a table.
   snapshot::End check();
   // Whether that shows that it loads. No other node has vouched for a last known state.
@@ -57,6 +60,7 @@ class SnapshotFile {
  private:
   template <class Read>
   auto blaming_file(Read read);
+  log::Point load_with(wal::Catalog* log, const auto& load);
   void expect_end();
 
   std::filesystem::path path_;

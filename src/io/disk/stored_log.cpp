@@ -8,6 +8,7 @@
 #include "base/wall_time.hpp"
 #include "disk/archive.hpp"
 #include "disk/log_reader.hpp"
+#include "disk/spilling_table.hpp"
 #include "wal/last_batch.hpp"
 #include "writes/changes.hpp"
 
@@ -229,7 +230,7 @@ Doubts StoredLog::doubts(Sequence from) {
   return doubts;
 }
 
-void StoredLog::expect_to_match(const table::Table& table, const log::Point& point, ClusterId backed_up,
+void StoredLog::expect_to_match(SpillingTable& table, const log::Point& point, ClusterId backed_up,
                                 ClusterId stated) {
   bool matches = !stated || stated == backed_up;
   bool shows_any = false;
@@ -241,7 +242,7 @@ void StoredLog::expect_to_match(const table::Table& table, const log::Point& poi
       if (!change.names_client()) last_of_key[change.key] = &change;
     }
     for (const auto& [key, change] : last_of_key) {
-      const std::optional<table::Entry> entry = table.find({table::Space::user, key});
+      const std::optional<table::Entry> entry = table.table_with(key).find({table::Space::user, key});
       shows_the_last = shows(entry, *change);
       shows_any |= shows_the_last && entry && entry->written == write.sequence;
       matches &= shows_the_last || !entry || entry->written > write.sequence;

@@ -7,6 +7,8 @@
 
 namespace tidecast::disk {
 
+class SpillingTable;
+
 // Whether a log that ends at this epoch and number holds the record already.
 inline bool is_within(const log::RecordHeader& header, Epoch epoch, Sequence sequence) {
   return header.epoch <= epoch && header.last() <= sequence;
@@ -70,8 +72,7 @@ class StoredLog {
 
   // For a log that names no cluster. Throws if the table is not what its writes up to `point` would leave.
   // If the table shows none of them, the operator must have `stated` that the log is of the backup's cluster.
-  void expect_to_match(const table::Table& table, const log::Point& point, ClusterId backed_up,
-                       ClusterId stated);
+  void expect_to_match(SpillingTable& table, const log::Point& point, ClusterId backed_up, ClusterId stated);
 
  private:
   wal::Survey survey_archive();

@@ -1,0 +1,209 @@
+#include "disk/spilling_table.hpp"
+
+#include "legacy/snapshots.hpp"
+#include "snapshot/scanner.hpp"
+#include "writes/misfits.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+using snapshot::BlockKind;
+using table::Space;
+
+// For what comes between two chances to spill. A table grows if that is not enough.
+constexpr std::uint64_t kSlack = 8 << 20;
+
+bool is_users(const writes::Plan::Step& step) { return step.changes_key() && step.space == Space::user; }
+
+std::pair<table::BareKey, table::Entry> take_entry(Bytes& block) {
+  const auto header = take<snapshot::EntryHeader>(block);
+  if (!header || header->space > Space::system || header->key_size > kMaxKeyBytes ||
+      header->value_size > kMaxValueBytes || header->key_size + header->value_size > block.size())
+    fail("the snapshot holds a malformed entry");
+  const Bytes key = block.first(header->key_size), value = block.subspan(key.size(), header->value_size);
+  block = block.subspan(key.size() + value.size());
+  return {{header->space, to_text(key)}, {value, header->written}};
+}
+
+std::unique_ptr<table::Table> make_table(std::uint64_t capacity) {
+  auto table = std::make_unique<table::Table>(capacity);
+  table->keep_to_one_thread();
+  return table;
+}
+
+[[noreturn]] void fail_as_damaged() {
+  throw snapshot::TableError("the table's memory changed while it was in use");
+}
+
+}  // namespace
+
+SpillingTable::SpillingTable(std::filesystem::path folder, std::uint64_t budget)
+    : budget_(budget), file_(std::move(folder)), table_(make_table(budget + kSlack)) {}
+
+// Loader explains why the end state is exact. Room is no concern here, so no entry has to wait.
+log::Point SpillingTable::load(const Source& source, const snapshot::OmittedRecords& omitted) {
+  std::optional<log::Point> replayed;
+  for (snapshot::BlockReader blocks;;) {
+    const snapshot::BlockReader::Block block = blocks.read(source);
+    if ((block.kind == BlockKind::start) == replayed.has_value())
+      fail("the snapshot is malformed: its blocks are out of order");
+    switch (block.kind) {
+      case BlockKind::start: replayed = block.as_start(); continue;
+      case BlockKind::entries: load_entries(block.body); continue;
+      case BlockKind::records: replay(block.body, replayed.value()); continue;
+      case BlockKind::omitted:
+        for (auto owed = block.as<std::uint64_t>(); owed > 0;) {
+          const Bytes records = omitted ? omitted(owed) : Bytes{};
+          if (records.empty())
+            fail("the snapshot needs the log after write {}", replayed.value().sequence.value);
+          replay(records, replayed.value());
+          owed -= records.size();
+        }
+        continue;
+      case BlockKind::end: return finish(replayed.value(), block.as_end());
+    }
+    fail("the snapshot is malformed: it has a block of unknown kind {}",
+         static_cast<std::uint32_t>(block.kind));
+  }
+}
+
+void SpillingTable::load_entries(Bytes block) {
+  spill_if_full();
+  for (Bytes ahead = block; !file_.is_empty() && !ahead.empty();)
+    file_.prefetch(take_entry(ahead).first.bytes);
+  while (!block.empty()) {
+    const auto [key, entry] = take_entry(block);
+    if (key.space == Space::user) bring_in(key.bytes);
+    put(key, entry);
+  }
+}
+
+void SpillingTable::replay(Bytes records, log::Point& replayed) {
+  while (const auto record = log::take_intact_record(records)) {
+    replayed.advance(*record);
+    plan(*record);
+    if (!writes::Applier(*table_).run(*record, plan_, true)) fail_as_damaged();
+  }
+  if (!records.empty()) fail("the snapshot is malformed: a block ends inside a record");
+}
+
+log::Point SpillingTable::finish(const log::Point& replayed, const snapshot::End& end) {
+  if (end.point.position != replayed.position || end.point.sequence != replayed.sequence) {
+    fail("the snapshot's records end at write {}, and its state at write {}", replayed.sequence.value,
+         end.point.sequence.value);
+  }
+  if (hash() != end.hash &&
+      !legacy::is_earlier_hash(end.hash, std::bind_front(&SpillingTable::for_each, this))) {
+    fail("the snapshot's state at write {} has hash {:016x}, where its source had {:016x}",
+         end.point.sequence.value, hash(), end.hash);
+  }
+  return end.point;
+}
+
+void SpillingTable::save(std::uint64_t capacity, const log::Point& applied, const Sink& sink) {
+  snapshot::write_preamble({capacity}, sink);
+  snapshot::BlockWriter blocks;
+  blocks.write(BlockKind::start, bytes_of(applied), sink);
+  const snapshot::Scan of_file = [&](std::uint64_t cursor, std::size_t, const table::Visitor& visit) {
+    return file_.scan(cursor, visit);
+  };
+  for (const snapshot::Scan& scan : {of_file, snapshot::Scan()}) {
+    for (snapshot::Scanner scanner(*table_, snapshot::kChunkBytes, scan); !scanner.is_done();)
+      scanner.write_chunk(blocks, sink);
+  }
+  blocks.write(BlockKind::end, bytes_of(snapshot::End{applied, hash()}), sink);
+}
+
+void SpillingTable::plan(const log::Record& record) {
+  spill_if_full();
+  plan_.clear();
+  if (record.header.kind != log::RecordKind::writes) return;
+  const std::optional<std::uint64_t> most_growth = plan_.add(record, table_->view());
+  if (!most_growth) fail("malformed changes in the log record after write {}", record.header.previous.value);
+  const std::uint64_t renewals = renewals_;
+  if (!file_.is_empty()) {
+    for (const writes::Plan::Step& step : plan_.steps()) file_.prefetch(step.hashed_key().bytes);
+    for (const writes::Plan::Step& step : plan_.steps()) {
+      if (is_users(step)) bring_in(step.hashed_key().bytes);
+    }
+  }
+  make_room(*most_growth);
+  if (renewals != renewals_)
+    require(plan_.make(record, table_->view()), "a plan can be made for a new table");
+}
+
+const std::set<Sequence>& SpillingTable::prepare(const log::Record& record) {
+  plan(record);
+  const auto may_misfit = [](const writes::Plan::Step& step) { return is_users(step) && step.is_patch(); };
+  misfits_.clear();
+  if (std::ranges::any_of(plan_.steps(), may_misfit)) misfits_ = writes::leave_out_misfits(plan_, *table_);
+  return misfits_;
+}
+
+bool SpillingTable::apply(const log::Record& record, bool is_strict) {
+  const bool is_done =
+      writes::list_as_left_out(*table_, misfits_) && writes::Applier(*table_).run(record, plan_, !is_strict);
+  if (table_->is_damaged()) fail_as_damaged();
+  return is_done;
+}
+
+void SpillingTable::change(const writes::Change& change, Sequence by) {
+  const table::BareKey key{Space::user, change.key};
+  table_with(change.key);
+  if (change.kind == writes::ChangeKind::put) put(key, {change.bytes, by});
+  if (change.kind == writes::ChangeKind::patch)
+    std::ignore = table_->patch(key, change.offset, change.bytes, by);
+  if (change.kind == writes::ChangeKind::remove) table_->remove(key, by);
+  if (table_->is_damaged()) fail_as_damaged();
+}
+
+const table::Table& SpillingTable::table_with(std::string_view key) {
+  spill_if_full();
+  bring_in(key);
+  return *table_;
+}
+
+void SpillingTable::bring_in(std::string_view key) {
+  const std::optional<table::Entry> entry = file_.is_empty() ? std::nullopt : file_.take(key);
+  if (!entry) return;
+  const std::uint64_t whole_used = used(), whole_hash = hash();
+  put({Space::user, key}, *entry);
+  spilled_used_ = whole_used - table_->used();
+  spilled_hash_ = whole_hash - table_->hash();
+}
+
+void SpillingTable::put(const table::BareKey& key, const table::Entry& entry) {
+  make_room(table::Table::cost(key.bytes.size(), entry.value.size()));
+  if (!table_->put(key, entry.value, entry.written)) fail_as_damaged();
+}
+
+// Each spill copies the clients' records, so it waits for at least as much of users' entries.
+void SpillingTable::spill_if_full() {
+  const std::uint64_t kept = table_->totals().once_bytes, limit = kept + std::max(kept, budget_);
+  if (table_->used() > limit) renew(limit + kSlack, true);
+}
+
+void SpillingTable::make_room(std::uint64_t bytes) {
+  if (table_->used() + bytes > table_->capacity()) renew(2 * (table_->used() + bytes), false);
+}
+
+void SpillingTable::renew(std::uint64_t capacity, bool spills) {
+  const std::uint64_t whole_used = used(), whole_hash = hash();
+  const std::unique_ptr<table::Table> old = std::exchange(table_, make_table(capacity));
+  ++renewals_;
+  const table::Visitor move = [&](const table::BareKey& key, const table::Entry& entry) {
+    if (spills && key.space == Space::user) return file_.add(key.bytes, entry);
+    require(table_->put(key, entry.value, entry.written), "a new table has room for what it keeps");
+  };
+  old->scan(0, SIZE_MAX, move);
+  if (spills) file_.flush();
+  spilled_used_ = whole_used - table_->used();
+  spilled_hash_ = whole_hash - table_->hash();
+}
+
+void SpillingTable::for_each(const table::Visitor& visit) {
+  for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = file_.scan(*cursor, visit);
+  table_->scan(0, SIZE_MAX, visit);
+}
+
+}  // namespace tidecast::disk
