@@ -54,6 +54,30 @@ def test_a_serving_cluster_refuses_only_missing_keys_until_the_import_is_abandon
     assert "import" not in on(lab, "status").stdout
 
 
+def test_an_import_of_a_prefix_holds_up_only_that_prefix(lab, tmp_path):
+    on(lab, "layout", "declare", "limit:? INT", "exposure:? INT")
+    stray = tmp_path / "stray.csv"
+    stray.write_text(HALF + "exposure:42,1\n")
+    assert "does not start with" in refusal(lab, "import", stray, "--rows", 2, "--prefix", "limit:")
+    assert lab.client().call("READ", MARKER)[1] is None
+
+    half = ("import", "-", "--rows", 2)
+    assert on(lab, *half, "--prefix", "limit:", input=HALF, check=False).returncode == 1
+    lab.run("kill", lab.primary())
+    eventually(lambda: isinstance(reserve(lab, 1), int))
+    with pytest.raises(ReplyError, match="GUARD 1 importing"):
+        lab.client().call(*lab.client().once("desk", 2), "ABSENT", "limit:43")
+    reader = Reader(lab.node(6)["table"], patience=10)
+    assert reader.read("halt").values == [None]
+    with pytest.raises(Refused, match="importing"):
+        reader.read("halt", "limit:43")
+
+    rest = HALF + "limit:43,5\n"
+    assert 'begun with --prefix "limit:"' in on(lab, *half, input=rest, check=False).stderr
+    assert "Resumed" in on(lab, *half, "--prefix", "limit:", input=rest).stdout
+    assert lab.client().call(*lab.client().once("desk", 3), "ABSENT", "limit:44")
+
+
 def test_the_refusal_outlasts_a_fail_over_and_a_restore_until_the_import_is_resumed(lab, tmp_path):
     import_half(lab)
     lab.run("kill", lab.primary())

@@ -9,6 +9,7 @@
 
 #include "base/text.hpp"
 #include "bulk/csv_splitter.hpp"
+#include "bulk/spreadsheet.hpp"
 #include "bulk/text.hpp"
 
 namespace tidecast::bulk {
@@ -29,6 +30,9 @@ constexpr std::string_view kHeaderFirst =
     "the first line must be a header like key,value or a JSON object, with no title or comment above it";
 constexpr std::string_view kSecondHeader =
     "the header is repeated: a file has one, which names all its columns";
+constexpr std::string_view kIfKeysAreRight =
+    "Take the keys from their source again, as text. If they are right, call their column key_escaped, and "
+    "put ' before each";
 constexpr auto kNowhere = std::string_view::npos;
 
 using Cell = Splitter::Cell;
@@ -136,7 +140,8 @@ class CsvParser : public RowParser {
   CsvParser(std::string_view header, char separator, Lines& lines, const ReadOptions& options)
       : RowParser(options.layouts),
         splitter_(separator, options.spaces == Spaces::keep),
-        spaces_(options.spaces) {
+        spaces_(options.spaces),
+        may_be_edited_(options.rows.has_value()) {
     if (lines.is_unterminated() && header.starts_with("key_escaped"))
       fail("the file is cut short, inside its header");
     splitter_.split(header, lines);
@@ -168,6 +173,8 @@ class CsvParser : public RowParser {
     if (!is_filled(key_cell)) fail("the key is empty");
     const std::string_view key = key_.decode(key_cell, spaces_);
     if (key_.is_text() && spaces_ != Spaces::keep) check_edges(key);
+    const bool is_bare = key_.is_text() || (key_.is_escaped() && key == key_cell.trimmed());
+    if (is_bare && (may_be_edited_ || !stated_digest())) check_for_spreadsheet(key, lines.number());
     const Layout* const layout = maker().begin(key);
     return layout ? take_fields(*layout, cells, filled - 1, lines.number()) : take_value(cells, filled - 1);
   }
@@ -175,6 +182,10 @@ class CsvParser : public RowParser {
   bool takes_part_of_a_row() const override { return true; }
 
   void check_all() const override {
+    if (!rounded_key_.empty() && !has_unrounded_key_) {
+      fail("each key of 16 digits or more ends in 0, like {}, as it does if a spreadsheet has rounded it. {}",
+           rounded_key_, kIfKeysAreRight);
+    }
     if (rounded_.empty() || has_unrounded_) return;
     fail(
         "each number of 16 digits ends in 0, like {}, as it does if a spreadsheet has rounded it. If they "
@@ -190,6 +201,15 @@ class CsvParser : public RowParser {
   };
 
   static bool is_filled(const Cell& cell) { return !cell.trimmed().empty(); }
+
+  void check_for_spreadsheet(std::string_view key, std::uint64_t line) {
+    if (const std::string_view form = spreadsheets_form(key); !form.empty())
+      fail("the key {} looks as if a spreadsheet has turned it into {}. {}", excerpt(key), form,
+           kIfKeysAreRight);
+    if (has_unrounded_key_ || !has_too_many_digits(key)) return;
+    has_unrounded_key_ = !key.ends_with('0');
+    if (rounded_key_.empty()) rounded_key_ = fmt::format("{} on line {}", excerpt(key), line);
+  }
 
   bool repeats_titles(std::span<const Cell> cells) const {
     return std::ranges::equal(cells.subspan(1), std::span(titles_).subspan(1, cells.size() - 1), {},
@@ -329,6 +349,7 @@ class CsvParser : public RowParser {
 
   Splitter splitter_;
   Spaces spaces_;
+  bool may_be_edited_;  // So an export's digest is not checked.
   std::vector<std::string> titles_;
   Column key_;
   Column value_;
@@ -338,6 +359,8 @@ class CsvParser : public RowParser {
   std::optional<std::size_t> manifest_index_;  // Rows may end before it.
   std::string rounded_;                        // The first number that is too long for a spreadsheet.
   bool has_unrounded_ = false;
+  std::string rounded_key_;  // The same for keys.
+  bool has_unrounded_key_ = false;
 };
 
 // A spreadsheet may trim spaces and unseen characters from before the sign.
@@ -354,7 +377,7 @@ bool hides_formula(std::string_view text) {
   return false;
 }
 
-void append_cell(std::string& to, std::string_view bytes) {
+void append_cell(std::string& to, std::string_view bytes, bool is_marked = false) {
   if (!is_printable(bytes) || hides_formula(bytes)) {
     to += kBase64Prefix;
     append_base64(to, bytes);
@@ -363,7 +386,7 @@ void append_cell(std::string& to, std::string_view bytes) {
   const bool quoted = bytes.find(',') != kNowhere || bytes.find('"') != kNowhere || bytes.ends_with(' ');
   if (quoted) to += '"';
   // The last case keeps a row from reading as a repeated header.
-  if (bytes.empty() || starts_like_formula(bytes) || bytes.starts_with('\'') ||
+  if (is_marked || bytes.empty() || starts_like_formula(bytes) || bytes.starts_with('\'') ||
       bytes.starts_with(kBase64Prefix) || is_value_title(bytes)) {
     to += '\'';
   }
@@ -416,7 +439,7 @@ std::string CsvColumns::header(const Manifest& manifest) const {
 }
 
 void CsvColumns::append_row(std::string& to, const Row& row) const {
-  append_cell(to, row.key);
+  append_cell(to, row.key, may_alter(row.key));
   to += ',';
   if (!row.layout) {
     append_cell(to, row.value);

@@ -9,6 +9,7 @@
 #include "bulk/marker.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
+#include "bulk/text.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::bulk {
@@ -55,12 +56,14 @@ class Importer {
     // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
     std::optional<Row> first = reader_.next();
     marker_.expected = reader_.check_ahead();
+    marker_.prefix = reader_.options().prefix;
     const std::optional<Marker> earlier = read_marker();
     cluster_ = ask([](client::Connection& primary) {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
     const bool resumes = earlier && !has_reported(*earlier) && !replaces(*earlier);
     if (resumes) {
+      require_same_prefix(*earlier);
       require_no_hole(*earlier);
       skip_loaded(*earlier, first);
     }
@@ -116,6 +119,17 @@ class Importer {
            });
   }
 
+  // The rest of a pipe could otherwise have keys that pass for absent.
+  void require_same_prefix(const Marker& earlier) const {
+    if (earlier.done || earlier.prefix == marker_.prefix) return;
+    fail(
+        "an unfinished import was begun with {}: resume it in the same way. To load {} from its first row in "
+        "its place, over any later writes to its keys, give {}. Keys that neither has loaded then pass for "
+        "absent",
+        earlier.prefix.empty() ? "no --prefix" : "--prefix " + excerpt(earlier.prefix),
+        reader_.lines().name(), option_to_replace(earlier));
+  }
+
   // The cluster may leave out a write that a damaged primary decided, and apply those that were sent behind
   // it. Its run may have ended before it learnt that.
   void require_no_hole(const Marker& earlier) const {
@@ -147,6 +161,7 @@ class Importer {
   void mark_done() {
     marker_.done = true;
     marker_.expected = 0;
+    marker_.prefix.clear();
     marker_.cluster = cluster_;
   }
 

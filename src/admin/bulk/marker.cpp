@@ -1,5 +1,7 @@
 #include "bulk/marker.hpp"
 
+#include <absl/strings/escaping.h>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -14,6 +16,10 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kBegun = {"", " restart=no", " restart=yes"};
 
+std::string prefix_word(const std::string& prefix) {
+  return prefix.empty() ? "" : std::string(table::kPrefixWord) + absl::BytesToHexString(prefix);
+}
+
 }  // namespace
 
 void Marker::count(const Row& row) {
@@ -24,19 +30,21 @@ void Marker::count(const Row& row) {
 }
 
 std::string Marker::encode() const {
-  return fmt::format("{}run={:08x} rows={} digest={:016x}{}{}{}", done ? "done " : table::kUnfinished, run,
-                     rows, digest, expected ? fmt::format(" expected={}", expected) : "",
+  return fmt::format("{}run={:08x}{} rows={} digest={:016x}{}{}{}", done ? "done " : table::kUnfinished, run,
+                     prefix_word(prefix), rows, digest, expected ? fmt::format(" expected={}", expected) : "",
                      cluster ? " cluster=" + to_string(cluster) : "",
                      kBegun.at(static_cast<std::size_t>(begun)));
 }
 
 std::optional<Marker> Marker::decode(std::string_view text) {
-  Marker marker{.done = text.starts_with("done")};
+  Marker marker{.done = text.starts_with("done"), .prefix = table::unloaded_prefix(text).value_or("")};
+  std::string rest(text);
+  if (!marker.prefix.empty()) rest.erase(table::kPrefixWordOffset, prefix_word(marker.prefix).size());
   for (const Begun each : {Begun::plainly, Begun::with_restart}) {
     if (text.ends_with(kBegun.at(static_cast<std::size_t>(each)))) marker.begun = each;
   }
   const int found = std::sscanf(
-      std::string(text).c_str(),
+      rest.c_str(),
       marker.done ? "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " cluster=%16" SCNx64
                   : "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " expected=%" SCNu64,
       &marker.run, &marker.rows, &marker.digest, marker.done ? &marker.cluster.value : &marker.expected);

@@ -18,6 +18,7 @@ struct Marker {
 
   bool done = false;
   std::uint32_t run = 0;  // The process that may write the next rows. Random.
+  std::string prefix;     // Of all its keys, while it is loading.
   std::uint64_t rows = 0;
   std::uint64_t digest = 0;  // Of those rows, in order.
   ClusterId cluster;  // From when it becomes done there until its run begins to report. Otherwise zero.

@@ -17,7 +17,7 @@
 namespace tidecast::bulk {
 namespace {
 
-void check_limits(const Row& row, const std::vector<std::string>& grants) {
+void check_limits(const Row& row, const ReadOptions& options) {
   if (row.key.size() > kMaxKeyBytes)
     fail("the key has {} bytes; the limit is {}", row.key.size(), kMaxKeyBytes);
   if (row.value.size() > kMaxValueBytes) {
@@ -25,7 +25,10 @@ void check_limits(const Row& row, const std::vector<std::string>& grants) {
   }
   if (row.key == Marker::kKey) fail("the key {} is kept for the import's own progress", Marker::kKey);
   if (row.key == layouts::kLayoutsKey) fail("the key {} is kept for the cluster's layouts", row.key);
-  if (!grants.empty() && !grants_one(grants, row.key)) fail("this user may not change {}", excerpt(row.key));
+  if (!row.key.starts_with(options.prefix))
+    fail("the key {} does not start with the --prefix {}", excerpt(row.key), excerpt(options.prefix));
+  if (!options.grants.empty() && !grants_one(options.grants, row.key))
+    fail("this user may not change {}", excerpt(row.key));
 }
 
 }  // namespace
@@ -154,7 +157,7 @@ std::optional<Row> RowReader::parse(std::string_view line) {
   const auto row = parser_->parse(line, lines_);
   if (!row) return std::nullopt;
   if (lines_.number() != first_line) check_quotes(first_line);
-  check_limits(*row, options_.grants);
+  check_limits(*row, options_);
   if (const auto cut = parser_->takes_part_of_a_row() ? sign_of_cut(rows_ + 1) : std::nullopt)
     fail("{}", *cut);
   return row;
@@ -231,8 +234,10 @@ void RowReader::check_digest() const {
   const bool is_edited = options_.rows && (!parser_->is_joined() || options_.rows != parser_->stated_rows());
   const std::uint64_t digest = parser_->version() == legacy::kExportVersion ? older_digest_ : digest_;
   if (is_edited || has_bad_row_ || parser_->stated_digest().value_or(digest) == digest) return;
-  fail("{} does not hold the rows that were exported: it is damaged. If it was edited on purpose, {}",
-       lines_.name(), options_.rows ? "remove its \"export\" fields" : "give --rows");
+  fail(
+      "{} does not hold the rows that were exported: it is damaged, as it can be by a spreadsheet that has "
+      "saved it. If it was edited on purpose, {}",
+      lines_.name(), options_.rows ? "remove its \"export\" fields" : "give --rows");
 }
 
 }  // namespace tidecast::bulk

@@ -71,6 +71,7 @@ struct ReadOptions {
   Spaces spaces = Spaces::as_header;
   std::vector<std::string> grants;  // If there are any, a row is bad unless one covers its key.
   std::optional<Layouts> layouts;   // Of the cluster, if one was asked.
+  std::string prefix{};             // A row is bad unless its key starts with this.
 };
 
 // Tells the format from the first line that is not blank.

@@ -60,6 +60,34 @@ std::array<std::string, 2> exports_of(const Pairs& pairs) {
   return {csv, json};
 }
 
+TEST(Rows, KeysThatASpreadsheetHasDamagedAreRefusedUnlessMarked) {
+  for (const std::string key :
+       {"1.23457E+11", "1,5E-05", "-1E+20", "1-Mar", "12-Dec-26", "Sep-02", "3/1/2027", "01/03/27 10:31",
+        "10:31:00 AM", "#NAME?", "#DIV/0!", "Err:502", "4111111111111110"}) {
+    SCOPED_TRACE(key);
+    for (const char* title : {"key", "key_escaped"})
+      EXPECT_THAT([&] { read(fmt::format("{};value\n{};x\n", title, key)); }, is_bad_row("spreadsheet"));
+    const Pairs pairs{{key, "x"}};
+    EXPECT_EQ(read(fmt::format("key_escaped;value\n'{};x\n", key)), pairs);
+    EXPECT_EQ(read(exports_of(pairs)[0], {.rows = 1}), pairs);
+    // A digest shows that an export is whole, marks or no marks.
+    if (key.find(',') == std::string::npos) {
+      EXPECT_EQ(read(CsvColumns().header(manifest_of(pairs)) + key + ",x\n"), pairs);
+    }
+  }
+  for (const std::string key : {"7", "007", "1e5", "12e34", "2027-01-05", "7:12", "1/2", "#general",
+                                "1-Market", "USD-12", "1.5", "123456789012340"})
+    EXPECT_EQ(read("key,value\n" + key + ",x\n"), (Pairs{{key, "x"}}));
+  EXPECT_EQ(read("key,value\n4111111111111110,x\n4111111111111111,x\n").size(), 2);
+}
+
+TEST(Rows, AnExportMarksTheKeysThatASpreadsheetWouldAlter) {
+  for (const std::string key : {"007", "123456789012", "1.50", "1e5", "2027-01-05", "7:12", "1/2"})
+    EXPECT_THAT(exports_of({{key, "x"}})[0], testing::HasSubstr("\n'" + key + ",x"));
+  for (const std::string key : {"0", "7", "account:007", "7:IBM"})
+    EXPECT_THAT(exports_of({{key, "x"}})[0], testing::HasSubstr("\n" + key + ",x"));
+}
+
 // Strung together from pieces that mean something to one of the formats.
 std::string awkward_text(Random& random) {
   const std::vector<std::string> pieces = {"\"",

@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
+#include "table/import_marker.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -30,6 +31,9 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
           ->description("Start at the first row, in place of a stopped import that lacked this flag");
   auto* replace =
       app.add_option("--replace", "Start at the first row, in place of this stopped run")->type_name("RUN");
+  auto* prefix =
+      app.add_option("--prefix", "Every key starts with this, so others may be taken for absent meanwhile")
+          ->type_name("PREFIX");
   auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
   auto* rows =
       app.add_option("--rows",
@@ -43,6 +47,9 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
   app.callback([=] {
     if (!*check && !*server) throw CLI::RequiredError("--server or --check");
     bulk::ReadOptions reading;
+    reading.prefix = prefix->as<std::string>();
+    if (reading.prefix.size() > table::kMostImportPrefixBytes)
+      fail("--prefix may have at most {} bytes", table::kMostImportPrefixBytes);
     if (*rows) reading.rows = whole_number(*rows);
     if (*bytes) reading.bytes = whole_number(*bytes);
     if (*spaces)

@@ -84,6 +84,7 @@ void SpillFile::add(std::string_view key, const table::Entry& entry) {
   Stored head{.written = entry.written};
   head.key_size = key.size();
   head.value_size = entry.value.size();
+  largest_ = std::max(largest_, head.size());
   const std::size_t at = unwritten_.size();
   unwritten_.resize(at + head.size());
   auto* const stored = new (&unwritten_[at]) Stored(head);
@@ -112,7 +113,7 @@ void SpillFile::flush() {
 std::optional<table::Entry> SpillFile::take(std::string_view key) {
   const Stored* stored = nullptr;
   const auto has_key = [&](std::uint64_t place) {
-    Bytes bytes = read(place, kUsualBytes);
+    Bytes bytes = read(place, std::min(largest_, kUsualBytes));
     const std::size_t size = load<Stored>(bytes.data()).size();
     if (size > bytes.size()) bytes = read(place, std::min(size, kChunkBytes));
     stored = &verified(bytes);
@@ -141,10 +142,12 @@ std::optional<std::uint64_t> SpillFile::scan(std::uint64_t cursor, const table::
   if (is_empty()) return std::nullopt;
   std::uint64_t next = std::max(cursor, kStart);
   const std::span<const Found> found = read_entries(next);
+  const bool has_taken = end_ - kStart > live_bytes_;
   for (std::size_t i = 0; i < found.size(); ++i) {
-    if (i + kAhead < found.size()) index_.prefetch(found[i + kAhead].hash);
+    if (has_taken && i + kAhead < found.size()) index_.prefetch(found[i + kAhead].hash);
     const auto& [hash, place, stored] = found[i];
-    if (index_.move(hash, place, place)) visit({table::Space::user, stored->key()}, stored->entry());
+    if (!has_taken || index_.move(hash, place, place))
+      visit({table::Space::user, stored->key()}, stored->entry());
   }
   return next < end_ ? std::optional(next) : std::nullopt;
 }

@@ -18,7 +18,7 @@ class SpillFile {
   explicit SpillFile(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   bool is_empty() const { return live_bytes_ == 0; }
-  void prefetch(std::string_view key) const { index_.prefetch(hash(key)); }
+  [[gnu::always_inline]] void prefetch(std::string_view key) const { index_.prefetch(hash(key)); }
 
   // The key is not in the file. Call flush() before anything but this.
   void add(std::string_view key, const table::Entry& entry);
@@ -50,6 +50,7 @@ class SpillFile {
   Fd file_;
   SpillIndex index_;
   std::uint64_t end_ = kStart, live_bytes_ = 0;
+  std::size_t largest_ = 0;  // Of any entry so far.
   Buffer unwritten_, read_;
   std::vector<Found> found_;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> unindexed_;  // The hashes and places of the unwritten.

@@ -6,7 +6,7 @@ namespace tidecast::disk {
 
 void SpillIndex::add(std::uint64_t hash, std::uint64_t place) {
   Shard& shard = shards_[hash % kShards];
-  if (5 * ++shard.count > 4 * shard.slots.size()) {
+  if (4 * ++shard.count > 3 * shard.slots.size()) {
     std::vector<std::uint64_t> old(shard.slots.size() * 3 / 2);
     old.swap(shard.slots);
     for (const std::uint64_t slot : old) {

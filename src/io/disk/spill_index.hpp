@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace tidecast::disk {
 
-// Where each entry of a SpillFile lies, by its key's hash, in 10 to 15 bytes an entry. It keeps no key, so
+// Where each entry of a SpillFile lies, by its key's hash, in 11 to 16 bytes an entry. It keeps no key, so
 // one lookup in 2,000 among 30 million also meets another key's entry.
 //
 // Its shards grow one at a time, so it never holds two copies of itself.
@@ -27,9 +29,9 @@ class SpillIndex {
   }
   // False unless an entry of that hash lies at `from`.
   bool move(std::uint64_t hash, std::uint64_t from, std::uint64_t to);
-  void prefetch(std::uint64_t hash) const {
+  [[gnu::always_inline]] void prefetch(std::uint64_t hash) const {
     const Shard& shard = shards_[hash % kShards];
-    __builtin_prefetch(&shard.slots[shard.home(hash)]);
+    prefetch_lines(&shard.slots[shard.home(hash)], 2 * kCacheLine);
   }
 
  private:

@@ -12,6 +12,8 @@ using table::Space;
 
 // For what comes between two chances to spill. A table grows if that is not enough.
 constexpr std::uint64_t kSlack = 8 << 20;
+// The slots of so many keys are fetched together, so that the waits overlap.
+constexpr std::size_t kBurst = 16;
 
 bool is_users(const writes::Plan::Step& step) { return step.changes_key() && step.space == Space::user; }
 
@@ -69,13 +71,21 @@ log::Point SpillingTable::load(const Source& source, const snapshot::OmittedReco
 
 void SpillingTable::load_entries(Bytes block) {
   spill_if_full();
-  for (Bytes ahead = block; !file_.is_empty() && !ahead.empty();)
-    file_.prefetch(take_entry(ahead).first.bytes);
+  std::array<std::pair<table::BareKey, table::Entry>, kBurst> burst;
   while (!block.empty()) {
-    const auto [key, entry] = take_entry(block);
-    if (key.space == Space::user) bring_in(key.bytes);
-    put(key, entry);
+    std::size_t count = 0;
+    for (; count < kBurst && !block.empty(); ++count) burst[count] = take_entry(block);
+    for (const auto& [key, entry] : std::span(burst).first(count)) prefetch(table_->view().key(key));
+    for (const auto& [key, entry] : std::span(burst).first(count)) {
+      if (key.space == Space::user) bring_in(key.bytes);
+      put(key, entry);
+    }
   }
+}
+
+[[gnu::always_inline]] inline void SpillingTable::prefetch(const table::Key& key) const {
+  table_->shadow().prefetch_to_index(key.hash);
+  file_.prefetch(key.bytes);
 }
 
 void SpillingTable::replay(Bytes records, log::Point& replayed) {
@@ -121,9 +131,11 @@ void SpillingTable::plan(const log::Record& record) {
   const std::optional<std::uint64_t> most_growth = plan_.add(record, table_->view());
   if (!most_growth) fail("malformed changes in the log record after write {}", record.header.previous.value);
   const std::uint64_t renewals = renewals_;
-  if (!file_.is_empty()) {
-    for (const writes::Plan::Step& step : plan_.steps()) file_.prefetch(step.hashed_key().bytes);
-    for (const writes::Plan::Step& step : plan_.steps()) {
+  for (std::span rest = plan_.steps(); !rest.empty() && !file_.is_empty();) {
+    const std::span burst = rest.first(std::min(rest.size(), kBurst));
+    rest = rest.subspan(burst.size());
+    for (const writes::Plan::Step& step : burst) prefetch(step.hashed_key());
+    for (const writes::Plan::Step& step : burst) {
       if (is_users(step)) bring_in(step.hashed_key().bytes);
     }
   }

@@ -48,6 +48,7 @@ class SpillingTable {
   void replay(Bytes records, log::Point& replayed);
   log::Point finish(const log::Point& replayed, const snapshot::End& end);
   void plan(const log::Record& record);
+  void prefetch(const table::Key& key) const;
   void bring_in(std::string_view key);
   void put(const table::BareKey& key, const table::Entry& entry);
   void spill_if_full();

@@ -42,6 +42,26 @@ TEST_F(ImportTest, OnlyMissingKeysAndListingsAreRefusedUntilItIsDone) {
   EXPECT_THAT(reader.list("l", 0).values, ElementsAre("limit"));
 }
 
+TEST_F(ImportTest, OneOfAPrefixHoldsUpNoOtherKey) {
+  write(kImportKey, "loading run=00000001 prefix=6c69 rows=0");
+  EXPECT_THAT(reader.read({"limit", "l", "exposure"}).values, ElementsAre("9", std::nullopt, std::nullopt));
+  EXPECT_EQ(reader.read({"exposure", "lid"}).reason, kImporting);
+  EXPECT_TRUE(reader.list("e", 0));
+  for (const char* prefix : {"", "l", "lim"}) EXPECT_EQ(reader.list(prefix, 0).reason, kImporting);
+
+  reader.set_patience(0s);
+  const_cast<std::byte&>(table.find(user(kImportKey)).value().value[29]) ^= std::byte{1};
+  EXPECT_EQ(reader.read({"lid"}).reason, "damaged");
+}
+
+TEST_F(ImportTest, APrefixThatCannotBeReadStandsForEveryKey) {
+  for (const std::string& prefix :
+       std::vector<std::string>{"6c", "6 ", "6x ", "-1 ", " ", std::string(200, '6') + " "}) {
+    write(kImportKey, "loading run=00000001 prefix=" + prefix);
+    EXPECT_EQ(reader.read({"exposure"}).reason, kImporting) << prefix;
+  }
+}
+
 TEST_F(ImportTest, ItsEndCountsOnlyOnceItIsPublished) {
   reader.set_patience(0s);
   write(kImportKey, "loading run=1");

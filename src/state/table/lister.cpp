@@ -54,7 +54,9 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, Lis
   const std::uint64_t place = cursor ? cursor.place % kPlaces : origin;
   const std::uint64_t stop = place < origin ? origin : kPlaces;
   // Before the keys, or the import could end after the page had passed their places.
-  const Import loading = import_at(view, newest_whole(header));
+  const Import loading = import_at(view, newest_whole(header), [prefix](std::string_view loaded) {
+    return prefix.starts_with(loaded) || loaded.starts_with(prefix);
+  });
   if (loading == Import::unfinished) return {Viewer::stale(view, now, kImporting)};
 
   keys_seen_ = 0;

@@ -1,0 +1,63 @@
+#include "bulk/spreadsheet.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <regex>
+
+namespace tidecast::bulk {
+namespace {
+
+constexpr std::size_t kKeptDigits = 15, kLongestForm = 32;
+
+bool has_only(std::string_view text, std::string_view allowed) {
+  return text.find_first_not_of(allowed) == std::string_view::npos;
+}
+
+// A pattern is slow, so usual keys must not reach one. Each form starts with a sign of its own, or has digits
+// up to a separator, or is a month's name and a year.
+bool may_be_a_form(std::string_view key) {
+  if (key.empty() || key.size() > kLongestForm) return false;
+  if (key[0] == '#' || key.starts_with("Err:") || (key.size() == 6 && key[3] == '-')) return true;
+  const std::size_t start = key[0] == '-' ? 1 : 0;
+  const std::size_t digits =
+      std::find_if_not(key.begin() + start, key.end(), absl::ascii_isdigit) - key.begin();
+  if (digits == start || digits == key.size() || digits > start + 4) return false;
+  switch (key[digits]) {
+    case ':': return key.ends_with('M');
+    case '-': return key.size() > digits + 3 && absl::ascii_isupper(key[digits + 1]);
+    case '/': return std::ranges::count(key, '/') == 2;
+    default: return key.find_first_of("+-", digits) != std::string_view::npos;
+  }
+}
+
+}  // namespace
+
+std::string_view spreadsheets_form(std::string_view key) {
+  if (!may_be_a_form(key)) return {};
+  static const std::string month = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
+  static const std::pair<std::regex, std::string_view> forms[] = {
+      {std::regex(R"(-?\d([.,]\d+[Ee][+-]|[Ee]\+)\d{2,3})"), "a rounded number"},
+      {std::regex(R"(\d\d?-)" + month + R"((-\d\d)?|)" + month + R"(-\d\d)"), "a date"},
+      {std::regex(R"([0-3]?\d/[0-3]?\d/(19|20)?\d\d( \d\d?(:\d\d){1,2}( [AP]M)?)?)"), "a date"},
+      {std::regex(R"(\d\d?(:\d\d){1,2} [AP]M)"), "a time"},
+      {std::regex(R"(#(NAME\?|VALUE!|REF!|DIV/0!|NUM!|NULL!|N/A|ERROR!|####+)|Err:5\d\d)"), "an error"}};
+  for (const auto& [pattern, name] : forms) {
+    if (std::regex_match(key.begin(), key.end(), pattern)) return name;
+  }
+  return {};
+}
+
+bool has_too_many_digits(std::string_view key) {
+  return key.size() > kKeptDigits && std::ranges::all_of(key, absl::ascii_isdigit);
+}
+
+bool may_alter(std::string_view key) {
+  constexpr std::size_t kShownDigits = 11;
+  if (key.empty()) return false;
+  if (!absl::ascii_isdigit(key[0]) || !has_only(key, "0123456789.,:/-+Ee "))
+    return !spreadsheets_form(key).empty();
+  return !has_only(key, "0123456789") || key.size() > kShownDigits || (key[0] == '0' && key.size() > 1);
+}
+
+}  // namespace tidecast::bulk
