@@ -1,1 +1,1 @@
-tidecast_layer(snapshot USES base table log writes wal LIBS isal LEGACY snapshots.cpp state_hashes.cpp TEST_PARTS 4)
+tidecast_layer(snapshot USES base table log writes wal LIBS isal LEGACY snapshots.cpp TEST_PARTS 4)

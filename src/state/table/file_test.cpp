@@ -225,22 +225,14 @@ TEST_F(TableFileTest, AReaderLetsGoOfAKeptTableWhoseFileIsRemoved) {
   EXPECT_THAT(reader.read({"key"}).values, ElementsAre("new"));
 }
 
-TEST_F(TableFileTest, AnEarlierReleasesTableIsWithdrawnAndFreed) {
-  for (std::uint64_t version = 1; version < Identity::kVersion; ++version) {
-    std::optional<Table> table(std::in_place, file, kCapacity);
-    fill(*table, "old");
-    table->memory().keep();
-    table.reset();
-    const Fd old(::open(writable(file).c_str(), O_RDWR));
-    const Mapping mapped(kIndexOffset, PROT_READ | PROT_WRITE, MAP_SHARED, old.get());
-    Header& header = *reinterpret_cast<Header*>(mapped.data());
-    header.identity.version = version;
-    header.deadline_ns.store(INT64_MAX);  // As if its node was killed.
-
-    table.emplace(file, kCapacity);
-    EXPECT_EQ(header.deadline_ns.load(), 0);
-    EXPECT_EQ(::lseek(old.get(), kIndexOffset, SEEK_DATA), -1) << "it holds memory beyond its header";
-  }
+TEST_F(TableFileTest, AKeptTableThatIsNotTakenIsFreed) {
+  std::optional<Table> table(std::in_place, file, kCapacity);
+  fill(*table, "old");
+  table->memory().keep();
+  table.reset();
+  const Fd old(::open(file.c_str(), O_RDONLY));
+  table.emplace(file, kCapacity);
+  EXPECT_EQ(::lseek(old.get(), kIndexOffset, SEEK_DATA), -1) << "it holds memory beyond its header";
 }
 
 TEST_F(TableFileTest, ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt) {

@@ -180,20 +180,12 @@ Fd Files::open_kept(const Identity& identity) const {
   return reopen_to_write(file, status.st_mode, path_);
 }
 
-// The tables of all releases have these where withdraw() writes them.
-static_assert(offsetof(Header, deadline_ns) == 128 && offsetof(Header, generation) == 152 &&
-              offsetof(Header, condition) == 168);
-
-// The readers of earlier releases map the file, perhaps for ever, and die if it shrinks.
 void Files::retire_earlier_table() const {
   Identity earlier;
   struct stat status{};
   Fd fd = open_earlier_table(path_, earlier, status);
-  if (!fd || earlier.version > Identity::kVersion || std::cmp_less(status.st_size, kPageBytes)) return;
-  fd = reopen_to_write(fd, status.st_mode, path_);
-  const Mapping header(kIndexOffset, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get());
-  reinterpret_cast<Header*>(header.data())->withdraw(Condition::stopped);
-  punch(fd, kIndexOffset, status.st_size);
+  if (fd && std::cmp_greater(status.st_size, kIndexOffset))
+    punch(reopen_to_write(fd, status.st_mode, path_), kIndexOffset, status.st_size);
 }
 
 void Files::offer(Handout& handout) {
