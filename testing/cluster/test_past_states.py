@@ -38,7 +38,8 @@ def test_an_export_gives_the_state_at_a_time(lab, tmp_path):
     assert "use an older backup" in refusal("export", file, *files, "--until-time", times[before])
     assert "may lack later writes" in refusal("export", file, *files, "--until-time", "2200-01-01T00:00:00Z")
     assert not file.exists()
-    assert f"3 rows as of write {moment + 1}" in tidecast("export", file, *files, "--until", moment + 1).stdout
+    said = tidecast("export", file, *files, "--until", moment + 1).stdout
+    assert f"3 rows as of write {moment + 1}" in said
     assert "3 rows can be imported" in tidecast("import", file, "--check").stdout
 
 
