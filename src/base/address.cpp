@@ -155,11 +155,13 @@ Fd bind_to(const Address& address, bool may_come_later) {
   return fd;
 }
 
-Fd listen_on(const Address& address, bool may_come_later) {
-  Fd fd = bind_to(address, may_come_later);
-  if (listen(fd.get(), SOMAXCONN) != 0) fail_errno("cannot listen on {}", address.to_string());
-  return fd;
+Fd start_listening(Fd bound) {
+  const Address address = local_address(bound.get());
+  if (listen(bound.get(), SOMAXCONN) != 0) fail_errno("cannot listen on {}", address.to_string());
+  return bound;
 }
+
+Fd listen_on(const Address& address) { return start_listening(bind_to(address)); }
 
 Fd connect_to(const Address& address, Duration timeout) {
   Fd fd = start_connecting(address);

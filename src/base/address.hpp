@@ -43,7 +43,8 @@ bool has_port(std::string_view server);
 // These return blocking sockets with TCP_NODELAY, and throw.
 // An address that `may_come_later` need not be this machine's yet.
 Fd bind_to(const Address& address, bool may_come_later = false);
-Fd listen_on(const Address& address, bool may_come_later = false);
+Fd start_listening(Fd bound);
+Fd listen_on(const Address& address);
 Fd connect_to(const Address& address, Duration timeout);
 // Returns a socket that never blocks. Its first send or receive shows whether the peer answered.
 Fd start_connecting(const Address& address);

@@ -69,8 +69,8 @@ NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placem
 
 void NodeProcess::start() {
   if (state_.up) return;
-  const Fd clients = client_port_.listen();
-  const Fd metrics = metrics_port_.listen();
+  const Fd clients = client_port_.bind();
+  const Fd metrics = metrics_port_.bind();
   config_.write(state_.config, clients.get(), metrics.get(), sock_diag_);
   const Fd log(open(state_.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!log) fail_errno("cannot open {}", state_.log.string());

@@ -13,7 +13,8 @@ class ReservedPort {
   ReservedPort(const std::string& host, std::uint16_t port);
 
   std::uint16_t number() const { return address_.port; }
-  Fd listen() const { return listen_on(address_); }
+  // The node makes it listen once it can answer.
+  Fd bind() const { return bind_to(address_); }
 
  private:
   Address address_;

@@ -58,11 +58,8 @@ void serve(int listener, const Pages& pages, const std::stop_token& stop) {
 
 Fd listener_for(const config::Config& config) {
   const config::Metrics& metrics = config.metrics;
-  if (!metrics.listen_fd) return metrics.listen ? open_port(config, metrics.listen) : Fd();
-  // A copy, because a node that restarts itself inherits the original again.
-  Fd copy(fcntl(*metrics.listen_fd, F_DUPFD_CLOEXEC, 0));
-  if (!copy) fail_errno("cannot use metrics.listen_fd");
-  return copy;
+  if (!metrics.listen_fd && !metrics.listen) return {};
+  return start_listening(take_port(config, metrics.listen, metrics.listen_fd));
 }
 
 }  // namespace

@@ -8,13 +8,13 @@
 #include "disk/contents.hpp"
 #include "disk/durability.hpp"
 #include "disk/inspect.hpp"
-#include "groups/groups.hpp"
 #include "link/link.hpp"
 #include "link/xdp_redirect.hpp"
 #include "node/catchup_address.hpp"
 #include "node/cluster_file.hpp"
 #include "node/held_ports.hpp"
 #include "node/holds.hpp"
+#include "node/needs.hpp"
 #include "node/secrets.hpp"
 #include "partner/access.hpp"
 #include "replication/capacity.hpp"
@@ -80,7 +80,7 @@ void check_ports(const config::Config& config, bool is_running) {
       if (covers(address, other) || covers(other, address))
         fail("{} and {} cannot share port {}: give each its own", setting, use, address.port);
     }
-    config::open_port(config, port_to_try(config, address, is_running));
+    config::bind_port(config, port_to_try(config, address, is_running));
     ports.emplace_back(setting, address);
   };
   if (!config.clients.listen_fd) add("`clients.listen`", config.clients.listen);
@@ -151,9 +151,8 @@ void check(const config::Config& config) {
   if (config.node < kVoters && !config.site.partner.empty()) check_site(config.site);
   bound_cluster(config);
 
-  const std::optional<table::Identity> in_use =
-      table::check_path(config.table, config.table_group,
-                        table::Table::footprint(config.memory, groups::Groups::size_for(config.find)));
+  const std::optional<table::Identity> in_use = table::check_path(config.table, config.table_group);
+  expect_memory(config);
   const std::optional<HeldPorts::Running> running = HeldPorts(config).running();
   // A node that is still starting shows only its table, whose slots follow its memory.
   const std::uint64_t slots = table::Storage::identity_for(table::Table::limit(config.memory)).slots;
@@ -173,6 +172,8 @@ void check(const config::Config& config) {
         config.memory);
   }
   HoldSignals::of_this_machine(config.machine.vmclock).require_enough_for(config);
+  expect_disk(config);
+  for (const std::string& shortage : shortages(config, is_running)) say("warning: {}\n", shortage);
 }
 
 }  // namespace tidecast::node

@@ -72,6 +72,8 @@ void leave_note(const config::Config& config, const KeptTable& kept) {
 
 }  // namespace
 
+bool has_note(const config::Config& config) { return ::access(path_of_note(config).c_str(), F_OK) == 0; }
+
 std::optional<KeptTable> read_note(const config::Config& config) {
   const Fd file(::open(path_of_note(config).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!file) return std::nullopt;

@@ -16,6 +16,7 @@ struct KeptTable {
   Buffer bookkeeping;  // From Table::bookkeeping().
 };
 
+bool has_note(const config::Config& config);
 // Empty if there is no note, or in any doubt. It changes nothing, and throws if a changed setting would cost
 // the table and then fail the start.
 std::optional<KeptTable> read_note(const config::Config& config);

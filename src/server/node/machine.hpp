@@ -144,8 +144,7 @@ class Machine final : public replication::Host {
   std::shared_ptr<const frame::Keyring> keys_ = transfer_options_.keys.shared().get();  // Those of network_.
   log::Ring ring_;  // It outlasts the threads that seal its bytes.
   link::Network network_;
-  transfer::Listeners listeners_;
-  std::shared_ptr<const transfer::Listeners::Addresses> catchup_addresses_ = listeners_.addresses().get();
+  std::shared_ptr<const transfer::Listeners::Addresses> catchup_addresses_;
   std::uint64_t other_version_frames_ = 0;
   frame::Rejections rejected_;  // As of `last_ignored_`.
   std::array<Instant, 2> last_ignored_{};
@@ -163,6 +162,7 @@ class Machine final : public replication::Host {
   std::optional<WitnessFile> witness_file_;
   std::string witness_trouble_;  // As last logged.
   std::optional<trace::TraceWriter> trace_;
+  std::optional<transfer::Listeners> listeners_;  // Open only while the donor answers.
   std::optional<transfer::Donor> donor_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;
   std::optional<transfer::Saver> saver_;

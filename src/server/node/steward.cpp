@@ -35,11 +35,12 @@ void Steward::block_signals() {
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
 
-Steward::Steward(const config::Config& config)
+Steward::Steward(const config::Config& config, Duration start_grace)
     : is_voter_(config.node < kVoters),
       stop_limit_(config.timers.longest_handover() + kLongestStop),
       transfer_idle_(config.timers.transfer_idle),
-      watchdog_(watchdog_limit()) {
+      watchdog_(watchdog_limit()),
+      start_grace_(start_grace) {
   if (is_voter_) sentry_.emplace(config, watchdog_);
   thread_ =
       start_thread("steward", config.background_cores, [this](const std::stop_token& stop) { run(stop); });
@@ -59,6 +60,7 @@ Steward::~Steward() {
 void Steward::attend(Ward* ward) {
   const std::lock_guard lock(mutex_);
   ward_ = ward;
+  if (!std::exchange(has_started_, true)) prolong_stop();  // Its time counts from here.
   if (ward && sentry_) sentry_->tell(ward->witnesses());
   // A stall that freezes all five voters would make five timers expire, and so cost every seat. A voter turns
   // its timer off, and pulls the trigger itself.
@@ -86,13 +88,15 @@ void Steward::tick() {
   if (ward_ && std::exchange(wants_reload_, false)) ward_->reload();
   if (ward_) watch(*ward_);
   if (should_stop_) stopping_ += kTick;
+  if (should_stop_ && !has_started_ && (start_grace_ -= kTick) > Duration{}) prolong_stop();
   if (is_prolonged_.exchange(false)) {
     stopping_ = {};
     sd_notifyf(0, "EXTEND_TIMEOUT_USEC=%ld", 2 * stop_limit_ / 1us);
   }
   if (stopping_ <= stop_limit_) return;
   if (error_.empty() && ward_) error_ = ward_->harm_of_exit();
-  std::string last_words = "a thread is stuck: exiting without it\n";
+  std::string last_words =
+      has_started_ ? "a thread is stuck: exiting without it\n" : "exiting without finishing the start\n";
   if (!error_.empty()) last_words += fmt::format("tidecast: {}\n", error_);
   // As safe as a crash. Not through the log, which may have ended, nor on this thread, since standard error
   // may be full.

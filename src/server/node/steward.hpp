@@ -33,8 +33,8 @@ class Steward {
   // Call it before any thread starts, so that none of them takes a signal.
   static void block_signals();
 
-  // No thread may have started.
-  explicit Steward(const config::Config& config);
+  // No thread may have started. A stop waits up to `start_grace` longer for a start that is under way.
+  Steward(const config::Config& config, Duration start_grace);
   ~Steward();
 
   // Tells systemd that the node is ready. Null, before the ward ends, gives it up.
@@ -74,6 +74,8 @@ class Steward {
 
   std::mutex mutex_;
   Ward* ward_ = nullptr;
+  bool has_started_ = false;
+  Duration start_grace_;  // What is left of it.
   std::string error_;
   std::jthread thread_;
 };

@@ -26,6 +26,7 @@ enum class Trouble : std::uint8_t {
   table_held,
   no_witness,
   witness_forgotten,
+  no_room_to_keep,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

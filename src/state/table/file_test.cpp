@@ -241,7 +241,7 @@ TEST_F(TableFileTest, ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt) {
   const auto expect_read_only = [&] {
     EXPECT_FALSE(Fd(::open(file.c_str(), O_WRONLY)));
     EXPECT_NE(::truncate(file.c_str(), 0), 0);
-    EXPECT_NO_THROW(check_path(file, "", kCapacity));
+    EXPECT_NO_THROW(check_path(file, ""));
   };
   const int status = in_child([&]() noexcept {
     std::ignore = ::setuid(kNobody);

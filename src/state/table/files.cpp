@@ -4,7 +4,6 @@
 #include <grp.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include "base/owner.hpp"
 #include "base/threads.hpp"
@@ -86,20 +85,6 @@ bool is_named(const Fd& fd, const std::string& file) {
          held.st_ino == named.st_ino;
 }
 
-// For the table that a clean stop leaves there.
-void expect_room(std::uint64_t size, const std::string& file) {
-  struct statvfs room{};
-  if (::statvfs(std::filesystem::absolute(file).parent_path().c_str(), &room) != 0)
-    fail_errno("cannot examine the folder of the table {}", file);
-  std::uint64_t freed = 0;
-  for (const std::string& earlier : {file, draft_of(file)}) {
-    if (struct stat status{}; ::stat(earlier.c_str(), &status) == 0) freed += status.st_blocks * S_BLKSIZE;
-  }
-  // A tmpfs without a limit reports no blocks.
-  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize + freed < size)
-    fail("no room for the {} bytes of the table {}: make room there, or lower `memory`", size, file);
-}
-
 void expect_only_a_socket(const std::string& file) {
   if (struct stat status{}; ::lstat(socket_of(file).c_str(), &status) == 0 && !S_ISSOCK(status.st_mode))
     fail("{} is not a table's socket: move it, or choose another path", socket_of(file));
@@ -118,7 +103,7 @@ void punch(const Fd& file, std::uint64_t from, std::uint64_t to) {
   ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from);
 }
 
-std::optional<Identity> check_path(const std::string& file, const std::string& group, std::uint64_t size) {
+std::optional<Identity> check_path(const std::string& file, const std::string& group) {
   try_folder(file, group);
   Fd lock(::open((file + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
   const bool is_running = lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
@@ -131,11 +116,10 @@ std::optional<Identity> check_path(const std::string& file, const std::string& g
       (errno != EACCES || status.st_uid != ::geteuid()))
     fail_errno("cannot replace the table {}", file);
   expect_only_a_socket(file);
-  expect_room(size, file);
   return is_running ? std::optional(earlier) : std::nullopt;
 }
 
-Files::Files(std::string path, std::string group, std::uint64_t size, std::span<const int> cores)
+Files::Files(std::string path, std::string group, std::span<const int> cores)
     : path_(std::move(path)),
       group_(std::move(group)),
       // A door that is made again would otherwise take the one core of the thread that makes it.
@@ -144,7 +128,6 @@ Files::Files(std::string path, std::string group, std::uint64_t size, std::span<
   create_draft();
   ::unlink(draft_of(path_).c_str());
   expect_only_a_socket(path_);
-  expect_room(size, path_);
 }
 
 Fd Files::create_draft() const {

@@ -6,9 +6,9 @@
 
 namespace tidecast::table {
 
-// Throws if a table of `size` bytes for `group` could not take the place of `file`. It changes nothing. If a
-// running node has that file, it returns the identity of that node's table.
-std::optional<Identity> check_path(const std::string& file, const std::string& group, std::uint64_t size);
+// Throws if a table for `group` could not take the place of `file`. It changes nothing. If a running node has
+// that file, it returns the identity of that node's table.
+std::optional<Identity> check_path(const std::string& file, const std::string& group);
 
 // Gives back the memory of these bytes.
 void punch(const Fd& file, std::uint64_t from, std::uint64_t to);
@@ -17,9 +17,9 @@ void punch(const Fd& file, std::uint64_t from, std::uint64_t to);
 // file. That holds a Label while the node runs, and the table itself after a clean stop.
 class Files {
  public:
-  // It takes the lock, and leaves the earlier table as it is. Throws if one of `size` bytes cannot replace
-  // that. Readers are answered on `cores`, if it names any.
-  Files(std::string path, std::string group, std::uint64_t size, std::span<const int> cores);
+  // It takes the lock, and leaves the earlier table as it is. Throws if that cannot be replaced.
+  // Readers are answered on `cores`, if it names any.
+  Files(std::string path, std::string group, std::span<const int> cores);
 
   const std::string& path() const { return path_; }
   // The earlier table, for writing, if it has this identity.

@@ -29,7 +29,7 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
                bool wants_kept, std::span<const int> door_cores, const Fd& vmclock)
     : addresses_(identity.size, kReadWrite),
       handout_(std::make_unique<Handout>(Label{identity, unused_number()})),
-      files_(std::make_unique<Files>(file, group, identity.size, door_cores)) {
+      files_(std::make_unique<Files>(file, group, door_cores)) {
   Identity& own = handout_->label.identity;
   own.clock = clock_identity();
   own.vacant = Slot::kVacantInFile;
