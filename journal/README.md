@@ -101,6 +101,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [names-on-reads.md](names-on-reads.md) | How does a reader get a field by name, and a stock client a number that it cannot damage? |
 | [reads-in-batches.md](reads-in-batches.md) | How does one thread get a node's whole rate of reads, and Java or Python the local reader's? |
 | [falling-back.md](falling-back.md) | How does a gateway read from another node, in time and without going back? |
+| [real-time-readers.md](real-time-readers.md) | How does a pinned, real-time, locked program follow a restart with no long read? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 | [layouts.md](layouts.md) | How can guards take only declared integers, while layouts change under running writers? |

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/full_disks.hpp"
+
 namespace tidecast::bench {
 namespace {
 
@@ -39,12 +41,14 @@ struct Candidate {
 Info Info::of(const Server& server) { return Info(Pipe(server).call({"INFO"}).text); }
 
 Pipe connect_to_primary(std::span<const Server> servers) {
+  client::FullDisks full_disks;
   std::vector<Candidate> candidates;
   for (const Server& server : servers) candidates.push_back({server});
   for (const Instant deadline = Clock::now() + 10s; Clock::now() < deadline;) {
     for (std::size_t asked = 0; asked < candidates.size(); ++asked) {
       const std::optional<Info> info = candidates[asked].poll();
       if (!info) continue;
+      full_disks.on_info(info->fields());
       if (Candidate::is_primary(*info)) return std::move(*candidates[asked].pipe);
       if (info->text("primary").find(':') == std::string_view::npos) continue;
       const Server named = Server::at(info->text("primary"), servers.front().access);
@@ -53,7 +57,7 @@ Pipe connect_to_primary(std::span<const Server> servers) {
     }
     std::this_thread::sleep_for(50us);
   }
-  fail("found no primary in 10 s through {}: is the cluster up?", servers.front().name);
+  throw Error(full_disks.explain("found no primary in 10 s through " + servers.front().name));
 }
 
 }  // namespace tidecast::bench

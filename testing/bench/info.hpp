@@ -11,6 +11,7 @@ class Info {
   explicit Info(std::string_view text) : fields_(text) {}
   static Info of(const Server& server);
 
+  const client::Fields& fields() const { return fields_; }
   // Empty if the name is missing.
   std::string_view text(std::string_view name) const { return fields_.text(name); }
   // Throws if it is missing, so that no figure is 0 by mistake.

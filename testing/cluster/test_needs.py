@@ -63,7 +63,7 @@ def test_the_check_compares_a_voters_disk_with_a_full_table(host, tmp_path):
 
 def test_a_node_starts_with_no_room_to_keep_its_table_and_says_so_while_that_lasts(host, tmp_path):
     (tmp_path / "shm").mkdir()
-    script = (f"mount -t tmpfs -o size=40M shm {tmp_path}/shm; fallocate -l 30M {tmp_path}/shm/other; "
+    script = (f"mount -t tmpfs -o size=80M shm {tmp_path}/shm; fallocate -l 70M {tmp_path}/shm/other; "
               'exec "$@"')
     host.inside += ["unshare", "--mount", "sh", "-ec", script, "sh"]
     host.settings = host.settings.replace('/table"', '/shm/table"').replace("1MiB", "16MiB")

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/discard_gap.hpp"
+#include "base/library_thread.hpp"
 #include "client/mirror_file.hpp"
-#include "client/signals_blocked.hpp"
 #include "client/write_stream.hpp"
 
 namespace tidecast::client {
@@ -17,8 +17,7 @@ class Backlog {
   // `stream` must have begun before the snapshot was asked for, and must outlive this. A thread reads it
   // meanwhile, since one reply covers little of a busy log.
   explicit Backlog(WriteStream& stream) : stream_(stream), start_(stream.cursor().sequence) {
-    const SignalsBlocked blocked;
-    gatherer_ = std::jthread([this](const std::stop_token& stop) {
+    gatherer_ = start_library_thread([this](const std::stop_token& stop) {
       while (is_whole_ && !stop.stop_requested()) gather(Deadline());
     });
   }

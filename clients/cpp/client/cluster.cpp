@@ -63,7 +63,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     search.throw_if_hopeless(roster_->to_ask());
     if (Clock::now() > deadline) {
       roster_->exchange_trail({primary == lost ? "" : primary, server});
-      throw ConnectionLost(fmt::format("found no primary: {}", trouble));
+      throw ConnectionLost(full_disks_.explain("found no primary: " + trouble));
     }
     Interruptible::check();  // A try may fail with no wait.
     if (redirected || primary.empty() || primary == lost)
@@ -126,8 +126,9 @@ bool Cluster::find_voters(Connection& teller, Instant now, Duration timeout) {
 }
 
 bool Cluster::ask(Connection& connection, std::string& primary, bool& is_live) {
-  connection.info();
+  const Fields info = connection.info();
   on_info(connection);
+  full_disks_.on_info(info);
   const Identity& node = connection.identity();
   if (roster_->site() == Site::live) {
     is_live = node.site.is_live;

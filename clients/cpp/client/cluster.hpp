@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/dialer.hpp"
+#include "client/full_disks.hpp"
 #include "client/roster.hpp"
 #include "client/witness.hpp"
 
@@ -31,6 +32,8 @@ class Cluster {
   // then tried first. Otherwise returns how soon to call again.
   Duration on_silence(Duration silence);
   void dismiss_witness() { witness_.dismiss(); }
+  // What searches and silences have shown.
+  const FullDisks& full_disks() const { return full_disks_; }
   // Of that primary.
   std::uint64_t epoch() const { return witness_.epoch(); }
 
@@ -60,7 +63,9 @@ class Cluster {
   const std::shared_ptr<Roster> roster_;
   Dialer dialer_;
   Duration silence_;
-  Witness witness_{[this](const std::string& server, Duration timeout) { return open(server, timeout); }};
+  FullDisks full_disks_;
+  Witness witness_{[this](const std::string& server, Duration timeout) { return open(server, timeout); },
+                   [this](const Fields& info) { full_disks_.on_info(info); }};
   std::string successor_;
 };
 

@@ -1,7 +1,7 @@
 #include "client/mirror_keeper.hpp"
 
+#include "base/library_thread.hpp"
 #include "base/start_thread.hpp"
-#include "client/signals_blocked.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -52,8 +52,7 @@ void MirrorKeeper::catch_up() {
 }
 
 std::jthread MirrorKeeper::start(void (MirrorKeeper::*work)()) {
-  const SignalsBlocked blocked;
-  return std::jthread([this, work] { (this->*work)(); });
+  return start_library_thread([this, work](const std::stop_token&) { (this->*work)(); });
 }
 
 void MirrorKeeper::follow() {

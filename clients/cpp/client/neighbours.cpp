@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/interruptible.hpp"
+#include "base/library_thread.hpp"
 #include "client/checkup.hpp"
-#include "client/signals_blocked.hpp"
 #include "table/spans.hpp"
 
 namespace tidecast::client {
@@ -56,8 +56,7 @@ Neighbours::Loan::~Loan() {
 Neighbours::Neighbours(const std::filesystem::path& table, const ClientOptions& options)
     : origin_file_(TableOrigin::file_of(table)), options_(with_full_path(options)) {
   owner.claim();
-  const SignalsBlocked blocked;
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  thread_ = start_library_thread([this](const std::stop_token& stop) { run(stop); });
 }
 
 void Neighbours::await_start() {

@@ -204,7 +204,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
       check_move(lock);
     } catch (const ConnectionLost& error) {
       disconnect();
-      if (Clock::now() > deadline()) throw Unavailable(error.what());
+      if (Clock::now() > deadline()) throw Unavailable(cluster_.full_disks().explain(error.what()));
     } catch (const Rejected&) {
       throw;
     } catch (...) {
@@ -216,7 +216,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
     if (!turns_.has_leader()) {
       turns_.lead(lock, done, connect_and_step);
     } else if (const Duration left = deadline() - Clock::now(); lost_since_ && left < Duration{}) {
-      throw Unavailable("found no primary");
+      throw Unavailable(cluster_.full_disks().explain("found no primary"));
     } else {
       ring();
       turns_.follow(lock, done, std::max<Duration>(left, 1ms));

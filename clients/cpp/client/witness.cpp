@@ -55,6 +55,7 @@ std::optional<std::string> Witness::ask() {
     is_asking_ = false;
     unanswered_ = 0;
     const Fields info(reply->text);
+    if (info.text("cluster_id") == cluster_id_) on_info_(info);
     if (info.text("cluster_id") == cluster_id_ && info.number("epoch") > epoch_ &&
         !info.text("primary").empty())
       return std::string(info.text("primary"));

@@ -15,7 +15,10 @@ class Witness {
   static constexpr Duration kLeastSilence = 3ms;
 
   using Open = std::function<Connection(const std::string& server, Duration timeout)>;
-  explicit Witness(Open open) : open_(std::move(open)) {}
+  using OnInfo = std::function<void(const Fields&)>;
+  explicit Witness(
+      Open open, OnInfo on_info = [](const Fields&) {})
+      : open_(std::move(open)), on_info_(std::move(on_info)) {}
 
   void watch(const Address& primary, std::uint64_t epoch, std::string_view cluster_id);
   std::uint64_t epoch() const { return epoch_; }
@@ -35,6 +38,7 @@ class Witness {
   std::optional<std::string> ask();
 
   Open open_;
+  OnInfo on_info_;
   Address primary_;
   std::uint64_t epoch_ = 0;
   std::string cluster_id_;  // Another cluster's epochs say nothing of this one.

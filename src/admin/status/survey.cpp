@@ -27,6 +27,13 @@ std::vector<std::string> split_phrases(std::string_view text) {
   return phrases;
 }
 
+std::vector<std::string> troubles_of(const client::Fields& fields) {
+  std::vector<std::string> troubles = split_phrases(fields.text("trouble"));
+  if (const std::string_view twins = fields.text("twins"); !twins.empty())
+    troubles.push_back(fmt::format("several processes have this number, at {}, so give each its own", twins));
+  return troubles;
+}
+
 // A node that gives no timer of its own is taken to have that of the node asked.
 NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool has_primary) {
   const Duration own_probe = std::chrono::microseconds(fields.number("probe_us"));
@@ -65,7 +72,7 @@ NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool ha
           .lossy_from = {std::string(fields.text("lossy_from_a")), std::string(fields.text("lossy_from_b"))},
           .version = std::string(fields.text("version")),
           .uptime_ms = fields.number("uptime_ms"),
-          .troubles = split_phrases(fields.text("trouble")),
+          .troubles = troubles_of(fields),
           .has_lost_folder = fields.number("folder_lost") != 0,
           .has_paused_log = fields.number("log_paused") != 0,
           .has_failed_disk = fields.number("disk_failed") != 0,

@@ -51,8 +51,8 @@ TEST_P(Traffic, SendsOnAFlushOrAFullBatch) {
   EXPECT_TRUE(near->receive().empty()) << "it heard itself";
 }
 
-Buffer tagged(Buffer frame, std::uint8_t vlan) {
-  const std::array tag{std::byte{0x81}, std::byte{0}, std::byte{0}, std::byte{vlan}};
+Buffer tagged(Buffer frame, std::uint8_t vlan, std::uint8_t priority = 0) {
+  const std::array tag{std::byte{0x81}, std::byte{0}, static_cast<std::byte>(priority << 5), std::byte{vlan}};
   frame.insert(frame.begin() + offsetof(frame::Header, ether_type), tag.begin(), tag.end());
   return frame;
 }
@@ -63,6 +63,37 @@ TEST_P(Traffic, DoesNotHearAnotherVlan) {
   send_frame(*near, tagged(numbered_frame(1), 7));
   send_frame(*near, numbered_frame(2));
   EXPECT_EQ(next_frame(*far), numbered_frame(2));
+}
+
+TEST_P(Traffic, HearsAFrameThatASwitchHasTaggedForItsPriority) {
+  lay_cable();
+  const auto far = plug("far");
+  ip("link set near mtu 1600");
+  const auto near = open({Type::packet, "near"});
+  const Buffer largest = numbered_frame(2, frame::kEthernetHeaderBytes + far->mtu());
+  Buffer other_type = numbered_frame(1);
+  store_at(&other_type[offsetof(frame::Header, ether_type)], frame::kEtherType);
+  send_frame(*near, tagged(other_type, 0, 5));
+  send_frame(*near, tagged(numbered_frame(1), 7, 5));
+  for (const std::uint8_t priority : {0, 5, 7}) {
+    send_frame(*near, tagged(largest, 0, priority));
+    ASSERT_EQ(next_frame(*far), largest);
+  }
+}
+
+// As a NIC that keeps the checksum does, or a switch that adds its time.
+TEST_P(Traffic, HearsAllOfALargestFrameThatHasATrailer) {
+  lay_cable();
+  const auto far = plug("far");
+  for (const char* end : {"near", "far"}) ip(fmt::format("link set {} mtu 1600", end));
+  const auto near = open({Type::packet, "near"});
+  const std::size_t size = frame::kEthernetHeaderBytes + far->mtu();
+  for (const std::size_t trailer : {4, 16, 64}) {
+    send_frame(*near, numbered_frame(trailer, size + trailer));
+    Buffer heard = next_frame(*far);
+    heard.resize(std::min(heard.size(), size));
+    EXPECT_EQ(heard, numbered_frame(trailer, size));
+  }
 }
 
 TEST_P(Traffic, DoesNotHearAVlanThatItsHostIsOn) {
@@ -154,24 +185,25 @@ TEST_P(Traffic, OutlivesEitherEndGoingDown) {
   }
 }
 
-using PacketTraffic = OnEachType;
-INSTANTIATE_TEST_SUITE_P(Links, PacketTraffic, testing::Values(Type::packet),
-                         testing::PrintToStringParamName());
-
 // The socket's buffer fills first, or the device does.
-TEST_P(PacketTraffic, ABurstWaitsForASlowWire) {
+TEST_P(Traffic, ABurstWaitsForASlowWire) {
   constexpr std::size_t kFrames = 100;
   for (const std::string_view held : {"8m", "100k"}) {
     enter_network_namespace();
     lay_wire("20mbit", held);
     const auto near = plug("near"), far = plug("far");
-    for (std::size_t number = 0; number < kFrames; ++number) queue_frame(*near, numbered_frame(number, 9000));
+    const std::size_t size = near->mtu();
+    for (std::size_t number = 0; number < kFrames; ++number) queue_frame(*near, numbered_frame(number, size));
     for (near->flush(); near->has_unsent(); near->flush()) ASSERT_TRUE(near->is_backed_up());
     ASSERT_EQ(near->sending().drops, 0) << held;
     for (std::size_t number = 0; number < kFrames; ++number)
-      ASSERT_EQ(next_frame(*far), numbered_frame(number, 9000)) << held;
+      ASSERT_EQ(next_frame(*far), numbered_frame(number, size)) << held;
   }
 }
+
+using PacketTraffic = OnEachType;
+INSTANTIATE_TEST_SUITE_P(Links, PacketTraffic, testing::Values(Type::packet),
+                         testing::PrintToStringParamName());
 
 TEST_P(PacketTraffic, AStuckWireLosesTheOldestFramesAndCountsThem) {
   constexpr std::size_t kFrames = 1000;

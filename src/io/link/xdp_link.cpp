@@ -21,6 +21,14 @@ constexpr std::size_t mtu_of_chunk(std::size_t chunk_bytes) {
   return chunk_bytes - XDP_PACKET_HEADROOM - frame::kEthernetHeaderBytes;
 }
 
+Bytes untagged(MutableBytes frame) {
+  constexpr std::size_t kAddressBytes = offsetof(frame::Header, ether_type);
+  if (load<std::uint16_t>(&frame[kAddressBytes]) != kVlanTypeBigEndian) [[likely]]
+    return frame;
+  std::memmove(&frame[kVlanTagBytes], frame.data(), kAddressBytes);
+  return frame.subspan(kVlanTagBytes);
+}
+
 // The shared memory is cut into chunks, named by offset: those that receive, then those that send, then a
 // spare. Each ring has room for all the chunks that can be in it, so adding to one never fails.
 class XdpLink final : public Link {
@@ -47,7 +55,7 @@ class XdpLink final : public Link {
     const xdp_desc frame = *xsk_ring_cons__rx_desc(&received_, at);
     xsk_ring_cons__release(&received_, 1);
     lent_ = frame.addr & ~std::uint64_t{chunk_bytes_ - 1};
-    return {chunks_.data() + frame.addr, frame.len};
+    return untagged({chunks_.data() + frame.addr, frame.len});
   }
 
   MutableBytes reserve() override {

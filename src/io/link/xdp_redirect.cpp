@@ -13,8 +13,9 @@ namespace {
 
 // Short enough to write as instructions, which spares the build a BPF compiler:
 //
-//   if (data + 14 > data_end || ether_type != ours) return XDP_PASS;
-//   return bpf_redirect_map(sockets, 0, XDP_PASS);
+//   if (data + 18 > data_end) return XDP_PASS;
+//   if (ether_type == 802.1Q && vlan == 0) ether_type = the next;  // A switch may tag a frame for its
+//   priority. if (ether_type != ours) return XDP_PASS; return bpf_redirect_map(sockets, 0, XDP_PASS);
 Fd load_program(int sockets) {
   // Opcode, destination, source, offset, constant. A jump's offset counts the instructions that it skips.
   const bpf_insn program[] = {
@@ -22,9 +23,15 @@ Fd load_program(int sockets) {
       {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_2, BPF_REG_1, offsetof(xdp_md, data), 0},
       {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_3, BPF_REG_1, offsetof(xdp_md, data_end), 0},
       {BPF_ALU64 | BPF_MOV | BPF_X, BPF_REG_4, BPF_REG_2, 0, 0},
-      {BPF_ALU64 | BPF_ADD, BPF_REG_4, 0, 0, frame::kEthernetHeaderBytes},
-      {BPF_JMP | BPF_JGT | BPF_X, BPF_REG_4, BPF_REG_3, 7, 0},
+      {BPF_ALU64 | BPF_ADD, BPF_REG_4, 0, 0, frame::kEthernetHeaderBytes + kVlanTagBytes},
+      {BPF_JMP | BPF_JGT | BPF_X, BPF_REG_4, BPF_REG_3, 12, 0},
       {BPF_LDX | BPF_MEM | BPF_H, BPF_REG_4, BPF_REG_2, offsetof(frame::Header, ether_type), 0},
+      {BPF_JMP | BPF_JNE | BPF_K, BPF_REG_4, 0, 4, kVlanTypeBigEndian},
+      {BPF_LDX | BPF_MEM | BPF_H, BPF_REG_4, BPF_REG_2, frame::kEthernetHeaderBytes, 0},
+      {BPF_ALU64 | BPF_AND | BPF_K, BPF_REG_4, 0, 0, __builtin_bswap16(0x0fff)},
+      {BPF_JMP | BPF_JNE | BPF_K, BPF_REG_4, 0, 7, 0},
+      {BPF_LDX | BPF_MEM | BPF_H, BPF_REG_4, BPF_REG_2, offsetof(frame::Header, ether_type) + kVlanTagBytes,
+       0},
       {BPF_JMP | BPF_JNE | BPF_K, BPF_REG_4, 0, 5, frame::kEtherTypeBigEndian},
       {BPF_DW | BPF_IMM, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, sockets},
       {},  // The upper half of that 64-bit load.

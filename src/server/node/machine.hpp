@@ -10,6 +10,7 @@
 #include "node/kept_table.hpp"
 #include "node/long_task.hpp"
 #include "node/table_file.hpp"
+#include "node/twins.hpp"
 #include "node/witness_file.hpp"
 #include "replication/peer.hpp"
 #include "trace/trace.hpp"
@@ -50,6 +51,7 @@ class Machine final : public replication::Host {
   const link::Network& network() const { return network_; }
   // The catch-up addresses of the other voters, where known.
   const VoterAddresses& voters() const { return voters_; }
+  const Twins& twins() const { return twins_; }
   Tenure tenure() const { return tenure_; }
   const table::Table& table() const { return table_; }
   const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
@@ -125,6 +127,7 @@ class Machine final : public replication::Host {
   }
   [[noreturn]] static void exit_as_rolled_back();
   void note_voters(const frame::Message& message);
+  void note_replica(Instant now, const frame::Message& probe);
   std::optional<log::Kept> kept_place() const;
   bool is_no_witness();
   // On network B, for as long as there is none on A.
@@ -170,6 +173,7 @@ class Machine final : public replication::Host {
   ClusterId cluster_;
   Tenure tenure_ = 0;
   VoterAddresses voters_;
+  Twins twins_;
   log::Stamper stamper_;
 
   const Instant started_ = Clock::now();

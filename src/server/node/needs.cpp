@@ -104,7 +104,8 @@ void expect_memory(const config::Config& config) {
 }
 
 void expect_disk(const config::Config& config) {
-  if (const Room room = Room::at(config.data); config.node < kVoters && room.all < disk_needed(config))
+  if (config.node >= kVoters) return;
+  if (const Room room = Room::at(config.data); room.all < disk_needed(config))
     throw Error(describe_small_disk(config, room.all, "in all"));
 }
 

@@ -26,6 +26,7 @@ std::string describe_troubles(std::uint32_t bits) {
       "it is no witness, since it cannot keep its mark beside `cluster_file`, and its log says why",
       R"(it cannot tell whether the voters lack acknowledged records: see "Old copies of folders" in guide/backup.md)",
       "its table's file system has no room to keep the table at a clean stop",
+      "its disk is full, so it confirms no write",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

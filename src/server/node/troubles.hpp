@@ -27,6 +27,7 @@ enum class Trouble : std::uint8_t {
   no_witness,
   witness_forgotten,
   no_room_to_keep,
+  disk_full,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

@@ -17,6 +17,12 @@ using replication::Report;
 
 std::string to_text(const Address& address) { return address ? address.to_string() : ""; }
 
+std::string to_text(const std::vector<Address>& addresses) {
+  std::string text;
+  for (const Address& address : addresses) text += (text.empty() ? "" : " and ") + address.to_string();
+  return text;
+}
+
 std::string lossy_sender(const Report& report, std::size_t side) {
   return report.lossy_from[side] ? std::to_string(report.lossy_from[side] - 1) : "";
 }
@@ -42,6 +48,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"folder_lost", static_cast<std::uint64_t>((report.troubles & bit(Trouble::folder_lost)) != 0)},
           {"log_paused", static_cast<std::uint64_t>((report.troubles & bit(Trouble::log_paused)) != 0)},
           {"disk_failed", static_cast<std::uint64_t>((report.troubles & bit(Trouble::disk_failed)) != 0)},
+          {"disk_full", static_cast<std::uint64_t>((report.troubles & bit(Trouble::disk_full)) != 0)},
           {"keys", report.keys},
           {"memory_used", report.memory_used},
           {"gaps", report.gaps},
@@ -138,6 +145,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
     if (const auto hashed = peer.state_hash()) state_hash = {hashed->sequence, hashed->hash};
   }
   directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
+  twins = machine.twins().found(now);
   voters = machine.voters();
   for (NodeId voter = 0; voter < kVoters; voter++) client_ports[voter] = peer.clients_of(voter);
   is_unreached = peer.handicaps().is_unreached(now);
@@ -229,6 +237,7 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
          {"held_epoch", entry.report.held.epoch.value},
          {"others_folder", entry.report.others_folder},
          {"tenure", entry.report.tenure},
+         {"twins", twins.contains(node) ? to_text(twins.at(node)) : ""},
          {"lag_writes", entry.lag_writes},
          {"repair_requests_received", entry.repair_requests},
          {"frames_retransmitted", entry.frames_retransmitted}});

@@ -42,6 +42,7 @@ struct Vitals {
   bool is_importing = false;
   std::optional<resp::Backend::StateHash> state_hash;
   std::vector<replication::Directory::Entry> directory;
+  Twins::Found twins;
   VoterAddresses voters;
   std::array<Address, kVoters> client_ports;  // Of the other voters.
   bool is_unreached = false;                  // At its own.

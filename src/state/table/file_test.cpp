@@ -116,19 +116,26 @@ TEST_F(TableFileTest, AReaderNeedsOnlyThreeFreeDescriptorsToFollowARestart) {
   Reader reader = Reader::open(file);
   table.reset();
   ASSERT_TRUE(comes_to_map_no_table());
-  fill(table.emplace(file, 200 << 20), "new");
   const auto with_three = [&] {
     const rlimit limit{256, 256};
     ::setrlimit(RLIMIT_NOFILE, &limit);
     std::vector<Fd> held;
     while (Fd fd{::open("/dev/null", O_RDONLY)}) held.push_back(std::move(fd));
     held.resize(held.size() - 3);
+    std::raise(SIGSTOP);
     reader.set_patience(10s);
     const Reading reading = reader.read({"key"});
     return reading && reading.values[0] == "new" ? 0 : 1;
   };
   if (kThreadSanitizer) return;  // It allows no thread in a forked child.
-  EXPECT_EQ(in_child(with_three), 0);
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(with_three());
+  int status = -1;
+  ::waitpid(child, &status, WUNTRACED);
+  fill(table.emplace(file, 200 << 20), "new");
+  ::kill(child, SIGCONT);
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(TableFileTest, AStoppedReaderHoldsNoMemoryOfADeadNode) {

@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -42,6 +41,24 @@ Fd receive(const Fd& line, Label& label) {
     throw std::system_error(EMFILE, std::generic_category(), "cannot take the table from its node");
   return Fd(load<int>(reinterpret_cast<const std::byte*>(CMSG_DATA(rights))));
 }
+
+// As mmap(), at `place` unless that is null. After mlockall(MCL_FUTURE), a new mapping is faulted in whole,
+// and must fit RLIMIT_MEMLOCK. One that is unlocked first and then grows does neither. The thread sanitizer
+// would also take a fixed mmap() for a store to every byte.
+std::byte* map_unlocked(std::byte* place, std::size_t size, int protection, int flags, int fd) noexcept {
+  void* const seed = ::mmap(nullptr, kPageBytes, PROT_NONE, flags, fd, 0);
+  if (seed == MAP_FAILED) return nullptr;
+  ::munlock(seed, kPageBytes);
+  void* const grown =
+      ::mprotect(seed, kPageBytes, protection) == 0
+          ? ::mremap(seed, kPageBytes, size, MREMAP_MAYMOVE | (place ? MREMAP_FIXED : 0), place)
+          : MAP_FAILED;
+  if (grown != MAP_FAILED) return static_cast<std::byte*>(grown);
+  ::munmap(seed, kPageBytes);
+  return nullptr;
+}
+
+constexpr int kZeros = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 }  // namespace
 
@@ -91,10 +108,22 @@ void Handout::send(int connection) const {
 }
 
 Addresses::Addresses(std::uint64_t size, int protection)
-    : room_(size + kHugePageBytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
-      start_(room_.data() + -reinterpret_cast<std::uintptr_t>(room_.data()) % kHugePageBytes),
+    : room_(map_unlocked(nullptr, size + kHugePageBytes, protection, kZeros, -1)),
+      start_(room_ + -reinterpret_cast<std::uintptr_t>(room_) % kHugePageBytes),
       size_(size),
-      protection_(protection) {}
+      protection_(protection) {
+  if (!room_) fail_errno("cannot map {} bytes of memory", size);
+}
+
+Addresses::Addresses(Addresses&& other) noexcept
+    : room_(std::exchange(other.room_, nullptr)),
+      start_(other.start_),
+      size_(other.size_),
+      protection_(other.protection_) {}
+
+Addresses::~Addresses() {
+  if (room_) ::munmap(room_, size_ + kHugePageBytes);
+}
 
 MutableBytes Addresses::piece(std::size_t index) const {
   const std::uint64_t from = std::min(index * piece_bytes(size_), size_);
@@ -103,16 +132,22 @@ MutableBytes Addresses::piece(std::size_t index) const {
 
 void Addresses::cover(std::size_t index, const Fd& memory) const {
   const MutableBytes bytes = piece(index);
-  if (::mmap(bytes.data(), bytes.size(), protection_, MAP_SHARED | MAP_FIXED, memory.get(), 0) == MAP_FAILED)
+  if (!map_unlocked(bytes.data(), bytes.size(), protection_, MAP_SHARED, memory.get()))
     throw std::system_error(errno, std::generic_category(), "cannot map the table");
   ::madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
   ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP);  // A core dump should not hold every account.
 }
 
-// Not through mmap(), which the thread sanitizer takes for a store to every byte.
+void Addresses::shed() const noexcept {
+  constexpr std::uint64_t kStep = 4 * kHugePageBytes;
+  for (std::uint64_t at = 0; at < size_; at += kStep) {
+    ::munlock(start_ + at, std::min(kStep, size_ - at));  // The program may have locked all that it had.
+    ::madvise(start_ + at, std::min(kStep, size_ - at), MADV_DONTNEED);
+  }
+}
+
 bool Addresses::uncover(MutableBytes bytes) const noexcept {
-  return ::syscall(SYS_mmap, bytes.data(), bytes.size(), protection_,
-                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0L) != -1;
+  return map_unlocked(bytes.data(), bytes.size(), protection_, kZeros, -1) != nullptr;
 }
 
 }  // namespace tidecast::table

@@ -58,9 +58,12 @@ constexpr std::uint64_t piece_bytes(std::uint64_t table_size) {
 }
 
 // The addresses of one table, which start at a huge page. They hold private zeros until pieces cover them.
+// They are never locked, so a program that locks its memory neither faults them all in nor counts them.
 class Addresses {
  public:
   Addresses(std::uint64_t size, int protection);
+  Addresses(Addresses&& other) noexcept;
+  ~Addresses();
 
   std::byte* data() const { return start_; }
   std::uint64_t size() const { return size_; }
@@ -68,11 +71,14 @@ class Addresses {
 
   // Call it for each piece.
   void cover(std::size_t index, const Fd& memory) const;
+  // Empties their page tables, which changes no byte. That is most of the work of uncover(), and here other
+  // threads' page faults need not wait for it.
+  void shed() const noexcept;
   // Back to zeros, at once for all threads.
   bool uncover(MutableBytes bytes) const noexcept;
 
  private:
-  Mapping room_;
+  std::byte* room_;  // One huge page more than the size.
   std::byte* start_;
   std::uint64_t size_;
   int protection_;

@@ -1,35 +1,31 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <filesystem>
 #include <memory>
 #include <optional>
 
+#include "table/guarded_fd.hpp"
 #include "table/handout.hpp"
 #include "table/view.hpp"
 
 namespace tidecast::table {
 
-// A node's table, mapped for reading. Safe to share between threads.
-//
-// Sealed memory is freed only once nobody maps it, and the node's next run needs it. So a thread sleeps until
-// the node ends, and then lets go. The view then shows an empty table that refuses reads, and those under way
-// fail.
+// One run of a node's table, mapped for reading. Any thread may call what is const.
 class MappedTable {
  public:
-  // Readers of one table share one mapping, and so its page tables. If its node does not answer, the result
-  // has let go already. Throws std::runtime_error.
+  static constexpr Duration kOpeningPatience = 1s;  // For the node's answer.
+
+  // These throw std::runtime_error. If its node does not answer, the result has let go already.
   static std::shared_ptr<const MappedTable> open(const std::filesystem::path& file);
-  // The same for a read that has been refused, but null if the node does not answer. Only the first call for
-  // each run of the node waits for long, and `awaited` remembers that run.
-  static std::shared_ptr<const MappedTable> reopen(const std::filesystem::path& file, std::uint64_t& awaited);
+  // Its two steps.
+  static Label read_label(const std::filesystem::path& file);
+  static std::optional<Delivery> ask(const std::filesystem::path& file, Duration patience, bool& is_late);
 
   explicit MappedTable(Delivery delivery);
-  MappedTable(const Label& label, Condition reason);
+  // For a node that gave no answer, or none in time.
+  MappedTable(const Label& label, bool is_late);
   MappedTable(const MappedTable&) = delete;
   MappedTable& operator=(const MappedTable&) = delete;
-  ~MappedTable();
 
   const View& view() const { return view_; }
   std::uint64_t run() const { return label_.run; }
@@ -38,14 +34,16 @@ class MappedTable {
   Condition last_condition() const { return last_condition_; }
   // False if it was made before a reboot or in another time namespace, so that its deadline means nothing.
   bool shares_our_clock() const { return shares_our_clock_.load(std::memory_order_relaxed); }
-  // A forked child lacks the thread, and may be on another clock than its parent.
-  void resume_in_child() noexcept;
+  // A forked child may be on another clock than its parent.
+  void check_clock() noexcept;
+
+  // A pipe that ends with the node, or -1 if it has let go, or the program has closed that.
+  int life() const { return life_.get(); }
+  // The view then shows an empty table that refuses reads, and those under way fail.
+  void let_go() noexcept { let_go(view_.header().condition); }
 
  private:
   explicit MappedTable(const Label& label);
-  // Returns an errno, or 0.
-  int watch_node() noexcept;
-  void disown_lost_numbers() noexcept;
   void let_go(Condition reason) noexcept;
 
   const Label label_;
@@ -55,10 +53,7 @@ class MappedTable {
   Addresses addresses_;
   Vmclock vmclock_;
   View view_;
-  Fd life_, stop_;
-  std::pair<dev_t, ino_t> life_file_, stop_file_;
-  std::atomic<bool> is_ending_{false};
-  std::optional<pthread_t> watcher_;
+  GuardedFd life_;
 };
 
 }  // namespace tidecast::table

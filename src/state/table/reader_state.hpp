@@ -7,9 +7,9 @@
 
 #include "layouts/field_reader.hpp"
 #include "table/lister.hpp"
-#include "table/mapped_table.hpp"
 #include "table/own_reader.hpp"
 #include "table/shadow.hpp"
+#include "table/source.hpp"
 #include "table/viewer.hpp"
 #include "tidecast/reader.hpp"
 
@@ -19,7 +19,8 @@ namespace tidecast {
 struct Reader::State {
   // A write that takes longer than this has probably lost its core, perhaps to this very reader.
   static constexpr Duration kYieldAfter = 50us;
-  // A refused reader looks this often for a new table. Shorter silences, the usual kind, cost no system call.
+  // A refused reader makes way this often for a new table. Shorter silences, the usual kind, cost no system
+  // call.
   static constexpr Duration kFollowEvery = 2ms;
 
   static constexpr Reading kOtherClock{.refusal = Refusal::stale, .reason = "other_clock"};
@@ -31,16 +32,14 @@ struct Reader::State {
   };
 
   explicit State(const std::filesystem::path& path, const table::Shadow* writers = nullptr)
-      : file(std::filesystem::absolute(path)),
-        shadow(writers),
-        table(checked(table::MappedTable::open(file))),
-        viewers{table::Viewer(view()), table::Viewer(view())} {}
-
-  std::shared_ptr<const table::MappedTable> checked(std::shared_ptr<const table::MappedTable> opened) const {
-    if (shadow && !shadow->fits(opened->view()))
-      throw std::runtime_error(file.string() + " is another table");
-    return opened;
+      : shadow(writers),
+        source(table::Source::of(std::filesystem::absolute(path), writers != nullptr)),
+        table(source->open()),
+        viewers{table::Viewer(view()), table::Viewer(view())} {
+    if (!may_use(*table)) throw std::runtime_error(path.string() + " is another table");
   }
+
+  bool may_use(const table::MappedTable& opened) const { return !shadow || shadow->fits(opened.view()); }
   table::View view() const { return table->view().with(shadow); }
 
   // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
@@ -60,15 +59,15 @@ struct Reader::State {
   // True if it moved to a new table.
   bool follow(Instant now) {
     const Instant deadline(Duration(table->view().header().deadline_ns.load(std::memory_order_relaxed)));
-    if (now < next_look || (table->shares_our_clock() && now - kFollowEvery < deadline)) return false;
-    next_look = now + kFollowEvery;
-    try {
-      auto latest = table::MappedTable::reopen(file, awaited_run);
-      if (!latest || latest == table) return false;
-      table = checked(std::move(latest));
-    } catch (const std::runtime_error&) {
-      return false;  // The old table's refusal stands until there is a good new one.
+    if (table->shares_our_clock() && now - kFollowEvery < deadline) return false;
+    auto newer = source->after(*table);
+    if (!newer || !may_use(*newer)) {
+      if (now < next_look) return false;
+      next_look = now + kFollowEvery;
+      source->make_way();
+      return false;
     }
+    table = std::move(newer);
     for (table::Viewer& viewer : viewers) viewer.move_to(view());
     lister.leave_table();
     return true;
@@ -142,10 +141,9 @@ struct Reader::State {
       _mm_pause();
   }
 
-  std::filesystem::path file;
   const table::Shadow* shadow;
+  std::shared_ptr<table::Source> source;
   std::shared_ptr<const table::MappedTable> table;
-  std::uint64_t awaited_run = table->run();
   std::array<table::Viewer, 2> viewers;
   std::size_t reads = 0;
   table::Lister lister;
