@@ -386,12 +386,13 @@ def readers() -> None:
 def starts() -> None:
     """100 mirrors of 30 keys each start within a second, beside 100,000 writes a second."""
     for keys in (scaled(ARGUMENTS.keys // 10, 3000), scaled(ARGUMENTS.keys, 30_000)):
-        # Only the primary and the replica have tables, so that 30 million keys fit one machine.
+        # The standbys have no tables, so that 30 million keys fit one machine. A lone replica would not pace
+        # the load, and would have no donor once it had fallen out of the log.
         settings = ['find.patterns=["pos:?:*"]', f"find.memory={2**20 + 20 * keys}"]
         places = [f"clients.cores={CORES[-12:-11]}", "clients.threads=1"]
-        options = ["--replicas", 5, "--stand-ins", "1-4", "--memory", 2**25 + 520 * keys, "--memory-disks",
+        options = ["--replicas", 6, "--stand-ins", "1-4", "--memory", 2**25 + 520 * keys, "--memory-disks",
                    "6GiB", "--set=0:storage.checkpoint_after=64GiB", *(f"--set=5:{each}" for each in places)]
-        with rig_with(12, *options, always=[f"--set=5:{each}" for each in settings]) as rig:
+        with rig_with(12, *options, always=[f"--set=5-6:{each}" for each in settings]) as rig:
             primary, replica = rig.servers[0], rig.servers[5]
             numbers_from(rig.start(rig.aside[1:], PROGRAMS / "mirrors", "load", keys, primary))
             rig.lab("wait", 5)

@@ -39,7 +39,7 @@ void Fetch::break_off(std::string_view why) {
 void Fetch::step() {
   World& world = cluster_.world;
   if (world.now() < due_) return;
-  due_ = world.now() + world.dice.between(cluster_.transfer_step / 2, cluster_.transfer_step);
+  due_ = world.now() + slowdown_ * world.dice.between(cluster_.transfer_step / 2, cluster_.transfer_step);
   if (end_ || (is_written_ && in_flight_ == 0)) return;
   if (!donor_ || (!donor_->is_alive() && !is_written_)) return break_off("the donor is down");
   if (donor_->affiliation.cluster != taker_.affiliation.cluster)

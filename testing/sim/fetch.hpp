@@ -30,6 +30,8 @@ class Fetch {
   void consume(std::size_t size);
 
   void stall_until(Instant time) { stalled_until_ = time; }
+  // Its donor then gives that many times less.
+  void slow_down(int factor) { slowdown_ = factor; }
   void break_off(std::string_view why);
   // While set, the donor writes only the start of a snapshot, with its least chunk.
   bool holds_scan = false;
@@ -56,6 +58,7 @@ class Fetch {
   bool is_written_ = false, has_wrong_hash_ = false, had_damaged_donor_ = false;
   bool is_in_memory_ = false;  // The log has come from the donor's ring, so it may stand inside a record.
   std::optional<log::FetchEnd> end_;
+  int slowdown_ = 1;
   Instant due_, heard_, stalled_until_{};
 };
 

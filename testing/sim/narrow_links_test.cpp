@@ -336,7 +336,7 @@ TEST_F(ThreePausedBehindNarrowLinks, NorIfTheLinksHaveLittleRoom) {
 
 TEST_F(ThreePausedBehindNarrowLinks, ReturnFromAnOverloadAsSoonAsOneDoes) {
   const Return back = pause_three_under(2);
-  expect_open_bug("K751", [&] { EXPECT_LT(back.length, 6s); });
+  EXPECT_LT(back.length, 6s);
 }
 
 // Two of six have links under half as fast as the others', so they miss the same frames.

@@ -90,5 +90,14 @@ TEST_P(Returning, NorAfterMissingMoreThanThePrimaryHolds) {
   expect_no_cost_after(110ms);
 }
 
+TEST_P(Returning, TheyFetchTheLogSideBySideWhileLinksHaveRoom) {
+  load_replicas(0.3);
+  pause_for(70ms);
+  shortfall_while_they_return(kRate);
+  for (NodeId node = first_paused; node < kNodes; node++)
+    EXPECT_EQ(process(node).peer().counters().log_catchups, 1U) << node;
+  EXPECT_LT(process(0).peer().counters().frames_retransmitted, 20U * GetParam());
+}
+
 }  // namespace
 }  // namespace tidecast::sim

@@ -68,7 +68,11 @@ std::optional<Accepted> Acceptor::hear(Stranger& stranger) {
     Request request;
     Messages(options_.keys, hellos, Side::fetcher)
         .open(approach.header, approach.sealed, reinterpret_cast<std::byte*>(&request));
-    return Accepted{std::move(socket), {options_.keys, hellos, Side::donor}, approach.header.kind, request};
+    return Accepted{std::move(socket),
+                    {options_.keys, hellos, Side::donor},
+                    approach.header.kind,
+                    request,
+                    approach.hello.is_voter != 0};
   } catch (const Error& error) {
     warn(fmt::format("refused a catch-up connection: {}", error.what()));
     return std::nullopt;

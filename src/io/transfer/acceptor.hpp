@@ -16,6 +16,7 @@ struct Accepted {
   Messages replies;
   MessageKind want{};
   Request request;
+  bool is_voter = false;
 };
 
 // Accepts connections and authenticates them, all on the calling thread. A connection that has proved nothing

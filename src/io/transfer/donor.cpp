@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/start_thread.hpp"
-#include "snapshot/writer.hpp"
+#include "transfer/pump.hpp"
 #include "transfer/witness.hpp"
 
 namespace tidecast::transfer {
@@ -92,6 +92,7 @@ void Donor::start(Accepted guest, const std::stop_token& stop) {
 void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std::stop_token& stop) {
   Outlet outlet(guest, options_, throttle_, stop);
   const bool is_snapshot = guest.want == MessageKind::want_snapshot;
+  voters_loading_ += is_snapshot && guest.is_voter;
   try {
     if (guest.request.cluster != cluster_.load()) fail("the donor belongs to another cluster");
     if (guest.want == MessageKind::want_witness) {
@@ -108,24 +109,60 @@ void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std:
                 is_snapshot ? "a snapshot" : "the log", error.what());
     outlet.refuse(error.what());
   }
+  voters_loading_ -= is_snapshot && guest.is_voter;
   --running;
 }
 
-// One thread scans, seals and sends, so each block stays in its core's cache. The node's thread only counts
-// the bytes of log that pass: the fetcher has them from the broadcast.
+// One thread scans, seals and sends, so each block stays in its core's cache. A long transfer leaves the scan
+// to a second, if there is a core for that. The node's thread only counts the bytes of log that pass: the
+// fetcher has them from the broadcast.
 void Donor::give_snapshot(Outlet& outlet, Position least_start) {
   using Step = snapshot::SnapshotWriter::Step;
   snapshot::SnapshotWriter writer(feed_, least_start, kPacketChunkBytes, snapshot::Records::omitted,
                                   snapshot::Purpose::catch_up);
-  const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
+  std::uint64_t sent = 0;
+  const Sink sink = [&](Bytes bytes) {
+    outlet.send_bytes(bytes);
+    sent += bytes.size();
+  };
+  const std::size_t cores = allowed_cores().size();
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
     outlet.flush();
+    if (sent >= Pump::kWorthIt && cores >= 2 * snapshots_running_) {
+      give_rest(outlet, writer);
+      break;
+    }
     if (step == Step::worked) continue;
     if (outlet.silence() > options_.idle_limit) fail("the donor's table is not current");
     outlet.pause(nap_after(outlet.silence()));
   }
   outlet.flush();
   ++snapshots_given_;
+}
+
+void Donor::give_rest(Outlet& outlet, snapshot::SnapshotWriter& writer) const {
+  using Step = snapshot::SnapshotWriter::Step;
+  Pump pump("donor scan", {}, [&](Intake& intake, const std::stop_token& stop) {
+    const Sink sink = [&](Bytes bytes) {
+      copy_bytes(bytes, intake.await_room(bytes.size(), stop));
+      intake.fill(bytes.size());
+    };
+    Instant worked = Clock::now();
+    for (Step step = writer.step(sink); step != Step::done && !stop.stop_requested();
+         step = writer.step(sink)) {
+      const Instant now = Clock::now();
+      if (step == Step::worked) worked = now;
+      if (now - worked > options_.idle_limit) fail("the donor's table is not current");
+      if (step == Step::waiting) sleep_unless_stopped(nap_after(now - worked), stop);
+    }
+  });
+  for (Bytes bytes; !(bytes = pump.intake().await_bytes(outlet.stop())).empty();) {
+    bytes = bytes.first(std::min(bytes.size(), kMaxMessageBytes));
+    outlet.send_bytes(bytes);
+    outlet.flush();
+    pump.intake().consume(bytes.size());
+  }
+  if (pump.failure()) fail("{}", *pump.failure());
 }
 
 // A disk that is busy writing the log may not read it any faster.

@@ -7,7 +7,7 @@
 #include "base/address.hpp"
 #include "disk/disk.hpp"
 #include "log/transfer.hpp"
-#include "snapshot/feed.hpp"
+#include "snapshot/writer.hpp"
 #include "transfer/outlet.hpp"
 
 namespace tidecast::transfer {
@@ -29,6 +29,8 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   // Any thread. It gives only to nodes of this cluster.
   void set_cluster(ClusterId cluster) { cluster_ = cluster; }
   bool is_busy() const { return snapshots_running_ >= kMostSnapshots; }  // It would turn a snapshot away.
+  // How many more it should be asked for. Commits may be waiting for a voter, so that shares with nobody.
+  std::size_t free_places() const { return voters_loading_ > 0 ? 0 : kMostSnapshots - snapshots_running_; }
   std::size_t snapshots_running() const { return snapshots_running_; }
   std::uint64_t snapshots_given() const { return snapshots_given_; }  // Sent to their end.
   std::uint64_t logs_given() const { return logs_given_; }            // Begun.
@@ -43,6 +45,7 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   void start(Accepted guest, const std::stop_token& stop);
   void serve(Accepted& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
   void give_snapshot(Outlet& outlet, Position least_start);
+  void give_rest(Outlet& outlet, snapshot::SnapshotWriter& writer) const;
   void give_log(Outlet& outlet, const Request& request);
   // Until the ring holds the rest, which starts at the position returned. Nothing if the log is gone.
   std::optional<Position> give_from_disk(Outlet& outlet, const Request& request);
@@ -63,7 +66,7 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   std::atomic<Position> offered_end_{};
 
   alignas(kCacheLine) std::atomic<std::size_t> snapshots_running_{0};
-  std::atomic<std::size_t> logs_running_{0};
+  std::atomic<std::size_t> logs_running_{0}, voters_loading_{0};
   std::atomic<std::uint64_t> snapshots_given_{0};
   std::atomic<std::uint64_t> logs_given_{0};
 

@@ -2,18 +2,21 @@
 
 #include "log/transfer.hpp"
 #include "transfer/inlet.hpp"
+#include "transfer/pump.hpp"
 
 namespace tidecast::transfer {
 
 // Receives logs, or snapshots, from donors: one transfer at a time. It never blocks, and runs on the node's
 // thread, which serves nothing meanwhile. So a node that catches up takes no core from anything else, and few
-// bytes wait between its donor and its table.
+// bytes wait between its donor and its table. Only a long snapshot is received on another core, if it has
+// one.
 class Fetcher {
  public:
   // While a transfer is under way, call fetched() at least this often. Nothing rings for it.
   static constexpr Duration kPollInterval = 200us;
 
-  Fetcher(Options options, log::Transfer kind);
+  Fetcher(Options options, log::Transfer kind, std::vector<int> spare_cores = {});
+  ~Fetcher() { cancel(); }
 
   // Replaces the transfer under way. A log runs until it is cancelled.
   void fetch(const Address& donor, const Request& request);
@@ -30,17 +33,22 @@ class Fetcher {
 
  private:
   void receive();
+  void start_pump();
+  log::Fetched pumped();
   void finish(log::FetchEnd end);
 
   const Options options_;
   const log::Transfer kind_;
+  const std::vector<int> spare_cores_;
+  std::stop_source stop_;
   std::optional<Inlet> inlet_;
+  std::optional<Pump> pump_;  // It has the inlet, and all that is not consumed.
   std::optional<log::FetchEnd> end_;
   Buffer buffer_;
   std::size_t front_ = 0, back_ = 0;  // What has been received and not yet consumed,
   Position position_;                 // and where that starts.
   bool was_consumed_ = false;         // Since the last fetched().
-  std::uint64_t received_ = 0;
+  std::atomic<std::uint64_t> received_ = 0;
 };
 
 }  // namespace tidecast::transfer

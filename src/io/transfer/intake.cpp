@@ -21,6 +21,11 @@ void sleep_until(Doorbell& doorbell, const std::stop_token& stop, const Conditio
 
 }  // namespace
 
+MutableBytes Intake::await_room(std::size_t least, const std::stop_token& stop) {
+  sleep_until(consumed_, stop, [&] { return room().size() >= least; });
+  return room();
+}
+
 void Intake::fill(std::size_t bytes) {
   require(bytes <= room().size(), "only the room that there is gets filled");
   back_ = back_.load() + bytes;

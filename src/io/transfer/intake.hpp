@@ -9,17 +9,19 @@
 namespace tidecast::transfer {
 
 // One transfer's bytes on their way from one thread to one other. It borrows its memory and doorbells, so it
-// costs no system call to make. Only await_bytes() blocks; it throws once `stop` is requested.
+// costs no system call to make. Only the two that await block; they throw once `stop` is requested.
 class Intake {
  public:
   Intake(const log::Ring& ring, Position start, Doorbell& filled, Doorbell& consumed)
       : ring_(ring), filled_(filled), consumed_(consumed), front_(start), back_(start) {}
 
   MutableBytes room() const { return ring_.range(back_, front_.load() + ring_.size()); }
+  MutableBytes await_room(std::size_t least, const std::stop_token& stop);
   // That many bytes of the room have been written.
   void fill(std::size_t bytes);
   // Nothing more will come.
   void close();
+  bool is_closed() const { return is_closed_; }
 
   Position position() const { return front_; }
   Bytes peek() const { return ring_.range(front_, back_); }

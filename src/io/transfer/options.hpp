@@ -11,7 +11,7 @@ struct Options {
   frame::SharedKeyring keys;
   std::vector<int> cores;                       // Empty: anywhere.
   Duration idle_limit = 1s;                     // A transfer that moves nothing for this long is given up.
-  std::uint64_t bytes_per_second = 2ULL << 30;  // For each donor, over all its transfers.
+  std::uint64_t bytes_per_second = 4ULL << 30;  // For each donor, over all its transfers.
   bool yields = false;  // After each message: a donor shares its core with threads that poll and yield.
 };
 

@@ -22,6 +22,7 @@ class Outlet {
 
   // How long nothing has been sent.
   Duration silence() const { return Clock::now() - last_sent_; }
+  const std::stop_token& stop() const { return socket_.stop(); }
   void pause(Duration time) { socket_.pause(time); }
 
  private:

@@ -40,6 +40,48 @@ class SnapshotTransfer : public testing::Test {
   std::optional<Donor> donor;
 };
 
+// Long enough for each end to start its second thread.
+class LongSnapshotTransfer : public SnapshotTransfer {
+ protected:
+  LongSnapshotTransfer() {
+    for (int key = 0; book.table.used() < kTestCapacity * 7 / 8; ++key)
+      book.put(fmt::format("long {}", key), book.text(kMaxValueBytes / 3));
+  }
+  void take_most() {
+    replica.fetcher.fetch(listener.address, {});
+    wait_until([&] { return replica.take(), replica.bytes.size() > Pump::kWorthIt * 5 / 4; });
+  }
+
+  TestFetcher replica{kSnapshot, test_options(), allowed_cores()};
+};
+
+TEST_F(LongSnapshotTransfer, ArrivesExactlyAfterOneThatWasCancelled) {
+  start();
+  {
+    const auto node = book.run([&] { book.churn(2000); });
+    take_most();
+    replica.fetcher.cancel();
+    wait_until([&] { return donor->snapshots_running() == 0; });
+    replica.fetch(listener.address);
+  }
+  table::Table table(kTestCapacity);
+  const log::Point end = replica.splice(table, log);  // It compares the hashes.
+  EXPECT_EQ(table.applied(), end.sequence);
+  EXPECT_GT(table.used(), 3 * Pump::kWorthIt);
+}
+
+TEST_F(LongSnapshotTransfer, EndsWithTheDonorsCause) {
+  Options options = test_options();
+  options.bytes_per_second = 64 << 20;
+  start(options);
+  // The feed is polled no more once the snapshot has started, so that cannot end.
+  replica.fetcher.fetch(listener.address, {});
+  wait_until([&] { return book.feed.poll(book.applied), replica.take(), !replica.bytes.empty(); });
+  wait_until([&] { return replica.take(), replica.bytes.size() > Pump::kWorthIt * 5 / 4; });
+  book.feed.abort();
+  expect_failure(replica.await_end(), "abandoned");
+}
+
 TEST_F(SnapshotTransfer, ChangingTableArrivesExactlyAndWithoutTheWrites) {
   for (int i = 0; i < 8; ++i) book.put(std::string(kMaxKeyBytes, 'a' + i), book.text(kMaxValueBytes - i));
   std::map<Position, std::uint64_t> hashes;

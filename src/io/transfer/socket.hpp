@@ -25,6 +25,7 @@ class Socket {
   void await_bytes();
   // Sleeps. For the end that only sends.
   void pause(Duration time);
+  const std::stop_token& stop() const { return stop_; }
   // For a stream whose rate matters more than its delay.
   void prefer_naps() { prefers_naps_ = true; }
 

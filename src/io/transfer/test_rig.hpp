@@ -44,8 +44,9 @@ inline void wait_until(const std::function<bool()>& holds) {
 }
 
 struct TestFetcher {
-  explicit TestFetcher(log::Transfer kind, const Options& options = test_options())
-      : fetcher(options, kind) {}
+  explicit TestFetcher(log::Transfer kind, const Options& options = test_options(),
+                       std::vector<int> spare_cores = {})
+      : fetcher(options, kind, std::move(spare_cores)) {}
 
   // Takes what has arrived. Returns the end, if there will be no more.
   std::optional<log::FetchEnd> take() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "flow/absence.hpp"
 #include "flow/messages.hpp"
 #include "flow/pace.hpp"
 #include "flow/relief.hpp"
@@ -69,6 +70,8 @@ class Control {
   // Enough standbys have confirmed a newer frame, this long after it left.
   void on_confirmed(Duration delay) { confirm_delay_ = delay; }
   void on_report(NodeId node, const Report& report);
+  // A follower that runs is heard again within `period`.
+  void on_heard(NodeId node, Duration period) { absence_.on_heard(polled_, node, period); }
   void set_plain_replicas(std::size_t count) { advice_.plain_replicas = static_cast<std::uint16_t>(count); }
   const Advice& advice() const { return advice_; }
   // Whether it is one of only a few plain replicas that are far behind.
@@ -96,6 +99,7 @@ class Control {
   Budget links_;
   Budget reserve_;  // By which small writes on idle connections may overdraw the pace.
   Relief relief_;
+  Absence absence_;
   Reports reports_;
   std::bitset<kMaxNodes> stragglers_;
   Instant round_began_, polled_;

@@ -14,7 +14,8 @@ using Slowest = std::array<NodeId, 4>;
 struct Advice {
   std::uint32_t gap_ns = 0;  // Between frames that are not full. A replica that needs no more stays silent.
   std::uint16_t plain_replicas = 0;
-  std::uint8_t many_are_behind : 4 = 0;  // One broadcast serves them better than a transfer for each.
+  std::uint8_t many_are_behind : 2 = 0;  // One broadcast serves them better than a transfer for each.
+  std::uint8_t many_fetch : 2 = 0;       // They are, but may fetch the log while their links have room.
   std::uint8_t is_paced : 4 = 0;         // The pace has lately held writers back.
   std::uint8_t closed = 0;  // The table::Condition for which no node of this site may serve, or zero.
   Slowest slowest{};
@@ -38,7 +39,8 @@ struct Report {
   std::uint32_t wait_us = 0;   // From when the newest frame was due until it will be applied.
   std::uint8_t is_far_behind = 0;  // It misses more than repairs usually bring.
   std::uint8_t drops_frames = 0;   // And more than its ring reaches, so it needs each new frame again.
-  std::uint16_t is_returning = 0;  // It has been that, or paused, and has yet to serve without being late.
+  std::uint8_t is_supplied = 0;    // A standby's log reaches it as fast as it needs, or as repairs could.
+  std::uint8_t is_returning = 0;   // It has been that, or paused, and has yet to serve without being late.
   std::uint32_t link_kb = 0;       // What its link carries, in thousands of those, if it has been full.
   Backlog backlog{};
 };

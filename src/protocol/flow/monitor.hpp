@@ -19,6 +19,7 @@ class Monitor {
   // Any frame with `bytes` of the log.
   void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
   void on_answer(Instant asked, freshness::Stamp answer) { path_.on_answer(asked, answer); }
+  void set_supplied(bool is_supplied) { is_supplied_ = is_supplied; }
   void on_nack_sent() { has_asked_ = true; }
   // Frames wait in a queue on their way, so those that are lost have probably overflowed it.
   bool is_congested() const { return path_.wait() > timing_.late(); }
@@ -89,7 +90,7 @@ class Monitor {
   freshness::Stamp advised_;
   Path path_;
   bool has_time_ = false, is_link_narrow_ = false, is_loading_ = false;
-  bool is_returning_ = false, is_serving_ = false;  // As in Report and State.
+  bool is_returning_ = false, is_serving_ = false, is_supplied_ = false;  // As in Report and State.
   Meter work_;
   Backlog backlog_;
 

@@ -20,10 +20,11 @@ Summary& Reports::end_round(std::size_t plain_replicas, int rounds_in_cycle) {
   summary_.loads.clear();
   summary_.laggards.clear();
   gaps_.clear();
-  std::size_t returning = 0, dropping = 0;
+  std::size_t returning = 0, dropping = 0, unsupplied = 0;
   for (auto& [node, age, report] : entries_) {
     // A few standbys are better off with donors.
     summary_.behind[node] = report.is_far_behind != 0 && node >= kVoters;
+    unsupplied += summary_.behind[node] && report.is_supplied == 0;
     returning += report.is_returning != 0 && node >= kVoters;
     dropping += report.drops_frames != 0 && summary_.behind[node];
     if (report.capacity > 0) {
@@ -33,7 +34,8 @@ Summary& Reports::end_round(std::size_t plain_replicas, int rounds_in_cycle) {
     if (report.backlog.sent > 0) summary_.laggards.push_back({node, report.backlog});
     if (age++ < rounds_in_cycle) gaps_.emplace_back(report.gap_ns);
   }
-  summary_.many_are_behind = summary_.behind.count() > few;
+  summary_.many_are_behind = unsupplied > few || summary_.behind.count() > std::max(few, kMostSideBySide);
+  summary_.many_fetch = !summary_.many_are_behind && summary_.behind.count() > few;
   summary_.many_are_returning = returning > few;
   summary_.many_drop_frames = dropping > few;
   // One that a crowd left behind could not gain once the others serve, if writers then take all that they

@@ -38,7 +38,7 @@ struct Summary {
   std::vector<Load> loads;
   std::vector<Laggard> laggards;
   std::bitset<kMaxNodes> behind;  // The plain replicas that are far behind.
-  bool many_are_behind = false, many_are_returning = false, many_drop_frames = false;
+  bool many_are_behind = false, many_fetch = false, many_are_returning = false, many_drop_frames = false;
   Duration gap{};  // That many asked for in the last cycle.
 };
 

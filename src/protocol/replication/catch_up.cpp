@@ -77,7 +77,8 @@ void CatchUp::request_snapshot(Instant now, Position least) {
   load_->tail.emplace(kVoters, Incarnation{}, host(), context_.table, ring, log::Recovered{});
   load_->tail->restart_at({.position = least});
   load_->splicer.emplace(context_.table,
-                         is_voter ? [this](Bytes bytes) { host().save_snapshot(bytes); } : Sink{});
+                         is_voter ? [this](Bytes bytes) { host().save_snapshot(bytes); } : Sink{},
+                         host().loaders());
   host().fetch(Transfer::snapshot, donor, {}, least);
   enter(State::requested);
 }
@@ -98,7 +99,15 @@ void CatchUp::reload_from_disk() try {
   context_.note(Host::Level::error, "cannot load the table from this node's disk: {}", error.what());
 }
 
-void CatchUp::on_welcome(const Welcome& welcome) {
+void CatchUp::on_welcome(Instant now, const Welcome& welcome) {
+  const Instant asked{Duration(welcome.nonce.asked_ns)};
+  if (welcome.is_move != 0 && state_ == State::loading && asked > load_->began && !is_borrowing()) {
+    cover<"catch-up: a node leaves a slow donor">();
+    context_.note(Host::Level::info, "leaving the donor at {}, which gives only {:.1f} MB a second",
+                  snapshot_donor_.taken().to_string(), loading().bytes_per_second / 1e6);
+    snapshot_donor_.on_failure(now);
+    enter(State::wanted);
+  }
   log_fetch_.on_named(welcome.log_donor);
   snapshot_donor_.on_named(asks_for_snapshot() ? welcome.snapshot_donor : Address{});
 }
@@ -165,9 +174,9 @@ bool CatchUp::poll(Instant now, bool is_matched) {
   if (!is_loading()) return false;
   is_matched |= is_borrowing();
   // It has no readers to keep fresh, and on a shared core each turn costs as much as a small step.
-  constexpr int kStepsPerTurn = 4;
+  const int most_steps = load_->splicer->has_help() ? 1 : 4;
   int steps = 0;
-  while (steps < kStepsPerTurn && is_loading() && state_ != State::saving && step(now, is_matched)) steps++;
+  while (steps < most_steps && is_loading() && state_ != State::saving && step(now, is_matched)) steps++;
   return (state_ == State::saving && conclude(now)) || steps > 0;
 }
 
@@ -203,7 +212,7 @@ bool CatchUp::step(Instant now, bool is_matched) {
   const bool has_room = !context_.settings.is_voter() || host().can_save_snapshot();
   const bool is_owed = load_->splicer->owed() > 0;
   if (has_room && !is_owed && is_matched) return take_block(now);
-  if (has_room && is_owed && replay_records()) {
+  if (has_room && is_owed && replay_records(now)) {
     if (load_) load_->progressed = now;
     return true;
   }
@@ -228,6 +237,11 @@ bool CatchUp::take_block(Instant now) {
     return true;
   }
   if (splicer.is_settling()) return true;
+  if (state_ == State::loading) {
+    const auto span = load_->supply.on_look(now, taken, taken == 0, context_.timers().loading_span());
+    // A rate of zero would pass for none.
+    if (span) load_->span = {std::max(span->bytes_per_second, 1.0), span->has_waited};
+  }
   if (taken == 0) {
     if (fetched.end) give_up(now, fetched.end->cause);
     return fetched.end != nullptr;
@@ -244,15 +258,20 @@ bool CatchUp::take_block(Instant now) {
 }
 
 // The donor has applied them, so they need not wait for the commit mark.
-bool CatchUp::replay_records() {
+bool CatchUp::replay_records(Instant now) {
   Log& tail = *load_->tail;
   const Position start = tail.applied().position;
   const Bytes owed = tail.bytes({start, std::min(tail.end().position, start + load_->splicer->owed())});
+  const std::size_t budget = Log::kApplyBudget * (load_->splicer->has_help() ? 16 : 1);
   Bytes rest = owed;
-  while (owed.size() - rest.size() < Log::kApplyBudget && log::take_record(rest)) {
+  while (owed.size() - rest.size() < budget && log::take_record(rest)) {
   }
   const Bytes records = owed.first(owed.size() - rest.size());
-  if (records.empty()) return false;
+  // Frames bring them a few at a time, and helpers need more.
+  const bool may_be_more = load_->splicer->has_help() &&
+                           owed.size() < std::min(load_->splicer->owed(), budget) &&
+                           now < load_->progressed + context_.timers().heartbeat;
+  if (records.empty() || may_be_more) return false;
   cover<"catch-up: live records are spliced into a snapshot">();
   try {
     load_->splicer->replay(records);

@@ -30,10 +30,12 @@ class CatchUp {
   bool wants_snapshot() const { return state_ == State::wanted; }
   bool is_loading() const { return state_ >= State::requested; }
   bool is_far_behind() const { return log_fetch_.state() != LogFetch::State::near; }
+  bool is_supplied() const { return log_fetch_.is_supplied(); }
   Position fetched_log() const { return log_fetch_.reached(); }  // By the transfer under way.
   bool is_fetching_log() const { return log_fetch_.state() == LogFetch::State::fetching; }
   // Of the snapshot under way.
   std::uint64_t loaded_bytes() const { return load_ ? load_->bytes : 0; }
+  Supply::Span loading() const { return load_ ? load_->span : Supply::Span{}; }
   // A probe would bring one.
   bool wants_donor() const { return donor().is_awaited(); }
   // It wants one, and could load it.
@@ -60,7 +62,7 @@ class CatchUp {
   // In place of one, for a voter whose log is all on its disk.
   void reload_from_disk();
 
-  void on_welcome(const Welcome& welcome);
+  void on_welcome(Instant now, const Welcome& welcome);
   void on_new_epoch();
   // Its snapshot has started, so the tail is a log that can be compared.
   bool has_tail() const { return state_ >= State::loading; }
@@ -83,6 +85,8 @@ class CatchUp {
     std::optional<snapshot::Splicer> splicer;
     Instant began, progressed;
     std::uint64_t bytes = 0;
+    Supply supply;
+    Supply::Span span;  // The last that has ended.
     std::optional<Epoch> borrowed_in;
   };
 
@@ -95,7 +99,7 @@ class CatchUp {
   void make_room(Instant now);
   bool step(Instant now, bool is_matched);
   bool take_block(Instant now);
-  bool replay_records();
+  bool replay_records(Instant now);
   // For a loaded snapshot. False while it waits for the disk.
   bool conclude(Instant now);
   void finish(Instant now);

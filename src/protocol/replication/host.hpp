@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/gang.hpp"
 #include "frame/header.hpp"
 #include "log/durable.hpp"
 #include "log/transfer.hpp"
@@ -47,6 +48,8 @@ class Host {
   virtual void cancel_fetch(log::Transfer kind) = 0;
   virtual log::Fetched fetched(log::Transfer kind) = 0;
   virtual void consume(log::Transfer kind, std::size_t bytes) = 0;
+  // The threads that may help to load a snapshot.
+  virtual Helpers loaders() const { return {}; }
   // Voters only, from a snapshot's fetch() to its cancel_fetch(). These mean what they do in transfer::Saver.
   virtual bool can_save_snapshot() = 0;
   virtual void save_snapshot(Bytes bytes) = 0;
@@ -73,7 +76,7 @@ class Host {
   virtual void on_numbered(Sequence /*last*/, Instant /*admitted*/) {}
   // Whole records that the table has just applied.
   virtual void on_applied(Bytes records) = 0;
-  // Adds ring_drops and catchup_bytes, and clears can_donate if the node is too busy for that.
+  // Adds ring_drops and catchup_bytes, and lowers can_donate by the snapshots that it is giving.
   virtual void complete(Report& report) = 0;
   // Voters only, for each beacon.
   virtual health::Access access() { return {}; }

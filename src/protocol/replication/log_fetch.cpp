@@ -47,7 +47,12 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
 
   // The primary may be about to say that many are behind.
   if (state_ == State::near) enter(State::far, now + context_.timers().behind_notice());
-  if (is_fetching && now >= due_) on_end(now, {.cause = "it sends nothing"});
+  // The primary would hear of it too late: full queues would have slowed its writers by then.
+  if (judge_supply(now, backlog) && can_nack) {
+    cover<"catch-up: one of many stops a transfer that fills its link">();
+    enter(State::far, now + context_.timers().behind_notice());
+  }
+  if (state_ == State::fetching && now >= due_) on_end(now, {.cause = "it sends nothing"});
   if (state_ == State::fetching && backlog.gaps.contiguous() > reached_ + log.ring_size() / 2) {
     cover<"catch-up: a transfer reaches the frames that were kept">();
     enter(State::far, now);
@@ -61,7 +66,11 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     return Source::nacks;
   }
   const bool drops_frames = backlog.gaps.known() > log.reach().to;
-  if (log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried ||
+  // Each of a crowd now needs a transfer, and their links may be one. So the fewer bytes the better.
+  const bool is_table_smaller = backlog.many_are_behind && backlog.is_link_narrow && !is_held &&
+                                context_.catch_up.is_whole() && !context_.settings.is_voter() &&
+                                missing > context_.table.used() + kMostRepaired;
+  if (is_table_smaller || log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried ||
       ((!is_held || drops_frames) && is_outrun(log, backlog)))
     return Source::snapshot;
   // A donor gives only what is committed, and a commit may be waiting for a voter. So one that is merely
@@ -78,14 +87,33 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
                   donor.to_string());
     context_.host.fetch(log::Transfer::log, donor, backlog.epoch, log.end().position);
     enter(State::fetching, {});
+    reached_ = log.end().position;
     on_progress(now, log.end().position);
   }
   return is_held && tries_.failures > 0 ? Source::nacks : source;
 }
 
+// One of a crowd has given its transfer up, and so could not tell if another would be quicker.
+bool LogFetch::judge_supply(Instant now, const Backlog& backlog) {
+  const flow::Timing timing = context_.timers().flow();
+  const auto is_slow = [&](const Supply::Span& span) {
+    return span.has_waited && span.bytes_per_second < timing.repair_rate;
+  };
+  const bool has_bytes = std::exchange(tries_.has_bytes, false);
+  if (has_bytes && !std::exchange(tries_.has_begun, true)) tries_.supply = {};
+  const bool waits = state_ == State::fetching ? !has_bytes : donor_.is_awaited();
+  const auto span = tries_.supply.on_look(now, std::exchange(tries_.arrived, 0), waits, timing.patience());
+  const bool fills_link = backlog.many_fetch && state_ == State::fetching && tries_.has_begun &&
+                          !tries_.was_slow && backlog.is_congested && is_slow(tries_.supply.so_far());
+  tries_.was_slow |=
+      backlog.many_are_behind || fills_link || (span && is_slow(*span)) || backlog.is_link_narrow;
+  return fills_link;
+}
+
 // On a full link every donor seems stalled, and each new start wastes what was on its way.
 void LogFetch::on_progress(Instant now, Position reached) {
-  reached_ = reached;
+  tries_.has_bytes = true;
+  tries_.arrived += reached - std::exchange(reached_, reached);
   due_ = now + context_.timers().log_donor_idle() * (1 + std::min(tries_.failures, 7));
 }
 

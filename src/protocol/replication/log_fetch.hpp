@@ -4,6 +4,7 @@
 #include "repair/gaps.hpp"
 #include "replication/log.hpp"
 #include "replication/named_donor.hpp"
+#include "replication/supply.hpp"
 
 namespace tidecast::replication {
 
@@ -17,6 +18,8 @@ struct Backlog {
   bool is_lossy = false;         // It loses so many frames that it takes a standby's log even for small gaps.
   bool many_are_behind = false;  // One broadcast serves them all, where transfers would share the network.
   std::uint64_t dropped = 0;     // Bytes so far that it had time for, but no room in its ring.
+  bool many_fetch = false;       // As many are behind, and their transfers serve them so far.
+  bool is_congested = false, is_link_narrow = false;  // As in flow::Monitor.
 };
 
 // CatchUp's part for the log: whether its gaps are left to NACKs, or filled by a standby.
@@ -33,6 +36,8 @@ class LogFetch {
 
   State state() const { return state_; }
   Position reached() const { return reached_; }
+  // Since it was last near, no transfer has failed, or kept it waiting at less than the rate of repairs.
+  bool is_supplied() const { return !is_lossy_ && tries_.failures == 0 && !tries_.was_slow; }
   const NamedDonor& donor() const { return donor_; }
   void on_named(const Address& donor) { donor_.on_named(donor); }
   // For another epoch or another log.
@@ -50,10 +55,17 @@ class LogFetch {
     int failures = 0;
     int logs_gone = 0;
     std::uint64_t least_cost = UINT64_MAX;  // In bytes.
+    Supply supply;
+    std::uint64_t arrived = 0;  // Since `supply` last looked.
+    bool has_bytes = false;     // Likewise: some were there, new or not.
+    bool has_begun = false;     // Some have arrived.
+    bool was_slow = false;
   };
 
   // The only place where the state changes. `due` is when to start a transfer, or to give one up.
   void enter(State next, Instant due);
+  // True if the transfer has just begun to fill its link, while many others fetch.
+  bool judge_supply(Instant now, const Backlog& backlog);
   bool is_stuck(Instant now, const Log& log, const repair::Gaps& gaps);
   bool is_outrun(const Log& log, const Backlog& backlog);
 

@@ -8,6 +8,9 @@ Report own_report(const Context& context, Instant now, Epoch epoch, table::Condi
   const Counters& counters = context.counters;
   const bool is_whole = context.catch_up.is_whole();
   const bool is_serving = now < context.serves_until;
+  // Even one that refuses reads, for a slow link's sake, has a table worth copying.
+  const bool can_donate = is_whole && is_matched && !context.trust.is_suspect() &&
+                          !context.catch_up.is_far_behind() && log.applied().position > Position{};
   Report report{.epoch = epoch,
                 .applied = is_whole ? log.applied().sequence : Sequence{},
                 .keys = is_whole ? context.table.keys() : 0,
@@ -23,9 +26,7 @@ Report own_report(const Context& context, Instant now, Epoch epoch, table::Condi
                 .condition = condition,
                 .serving = is_serving,
                 .joined = log.joined(),
-                // Even one that refuses reads, for a slow link's sake, has a table worth copying.
-                .can_donate = is_whole && is_matched && !context.trust.is_suspect() &&
-                              !context.catch_up.is_far_behind() && log.applied().position > Position{}};
+                .can_donate = can_donate ? kSnapshotPlaces : std::uint8_t{}};
   const log::Point& held = context.settings.is_voter() ? log.end() : log.applied();
   // The opening of a recovery outranks every log, and adds no write.
   if (context.settings.is_voter() ? !log.unopened_restore() : is_whole)

@@ -168,6 +168,9 @@ struct Timers {
   Duration behind_notice() const { return 4 * flow().round(0); }
   // After a donor has failed, until the next is asked.
   Duration donor_retry() const { return probe / 10; }
+  // A snapshot's rate is measured over this time, and a donor that was left for it is shunned for this long.
+  Duration loading_span() const { return transfer_idle / 2; }
+  Duration slow_donor() const { return 60 * transfer_idle; }
   // A donor of the log that sends nothing for this long is given up. Each failure adds as much again.
   Duration log_donor_idle() const { return transfer_idle / 4; }
 

@@ -100,6 +100,7 @@ class Machine final : public replication::Host {
   void cancel_fetch(log::Transfer kind) override;
   log::Fetched fetched(log::Transfer kind) override { return fetcher(kind).fetched(); }
   void consume(log::Transfer kind, std::size_t bytes) override { fetcher(kind).consume(bytes); }
+  Helpers loaders() const override;
   bool can_save_snapshot() override { return saver_->has_room(); }
   void save_snapshot(Bytes bytes) override { saver_->append(bytes); }
   bool sync_snapshot() override;
@@ -167,6 +168,7 @@ class Machine final : public replication::Host {
   std::optional<trace::TraceWriter> trace_;
   std::optional<transfer::Listeners> listeners_;  // Open only while the donor answers.
   std::optional<transfer::Donor> donor_;
+  const Helpers spare_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;
   std::optional<transfer::Saver> saver_;
   std::jthread populator_;  // Of the ring, so that a restart does not wait for that.

@@ -267,16 +267,20 @@ void Groups::begin_load() {
 
 bool Groups::settle() try {
   if (next_to_settle_ == 0) {
-    unsettled_bytes_ = 0;
-    for (const Backlog& backlog : backlogs_) unsettled_bytes_ += backlog.bytes();
+    std::size_t all = 0;
+    for (const Backlog& backlog : backlogs_) all += backlog.bytes();
+    unsettled_bytes_ = static_cast<std::int64_t>(all);
   }
-  for (std::size_t bytes = 0; bytes < kSettledBytesPerTurn && !is_settled(); ++next_to_settle_) {
-    if (backlogs_[next_to_settle_].is_empty()) continue;
-    bytes += backlogs_[next_to_settle_].due_bytes();
+  for (std::size_t bytes = 0; bytes < kSettledBytesPerTurn;) {
+    const std::uint32_t block = next_to_settle_++;
+    if (block >= backlogs_.size()) break;
+    if (backlogs_[block].is_empty()) continue;
+    bytes += backlogs_[block].due_bytes();
+    const std::int64_t unsettled =
+        unsettled_bytes_.fetch_sub(static_cast<std::int64_t>(backlogs_[block].bytes()));
     // A node takes up to about one and a half times its items' bytes.
-    const std::uint64_t needed = pool_.used() + unsettled_bytes_ * 3 / 2 / sizeof(Block);
-    unsettled_bytes_ -= std::min<std::uint64_t>(unsettled_bytes_, backlogs_[next_to_settle_].bytes());
-    merge_backlog(next_to_settle_, needed < limit_ - limit_ / 8);
+    const std::uint64_t needed = pool_.used() + std::max<std::int64_t>(unsettled, 0) * 3 / 2 / sizeof(Block);
+    merge_backlog(block, needed < limit_ - limit_ / 8);
   }
   return true;
 } catch (const Damage&) {

@@ -93,9 +93,9 @@ class Groups final : public table::Annex {
   const std::uint32_t limit_;      // In blocks.
   std::vector<Root> roots_;        // By their blocks.
   std::vector<Backlog> backlogs_;  // Likewise. Empty but during a load.
-  std::uint32_t next_to_settle_ = 0;
-  std::uint64_t unsettled_bytes_ = 0;  // Of the backlogs from that one on.
-  Link directory_sequel_;              // Since clear().
+  std::atomic<std::uint32_t> next_to_settle_ = 0;
+  std::atomic<std::int64_t> unsettled_bytes_ = 0;  // Of the backlogs from that one on.
+  Link directory_sequel_;                          // Since clear().
   std::atomic<std::uint64_t> overflows_ = 0;
   Pool pool_;
 

@@ -113,6 +113,24 @@ TEST(GroupsLoad, SeveralThreadsMayChangeTheSameTrees) {
   expect_all_groups(book);
 }
 
+TEST(GroupsLoad, SeveralThreadsMaySettleAtOnce) {
+  Book book;
+  book.table.begin_load();
+  for (int account = 0; account < 2000; ++account)
+    for (int instrument = 0; instrument < 30; ++instrument) book.put(position(account, instrument));
+  ASSERT_TRUE(book.table.settle_load());
+  {
+    std::array<std::jthread, 4> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        while (book.table.settle_load()) continue;
+      });
+    }
+  }
+  ASSERT_TRUE(book.table.end_load());
+  expect_all_groups(book);
+}
+
 TEST(GroupsLoad, WithTooLittleRoomLeavesEachGroupWholeOrRefused) {
   Book book(make_groups(256 << 10, {kByAccount}));
   book.table.begin_load();

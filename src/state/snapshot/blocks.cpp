@@ -71,20 +71,20 @@ End BlockReader::Block::as_end() const {
   return Block{kind, legacy::widen_block(body, sizeof(End))}.as<End>();
 }
 
-BlockReader::Block BlockReader::read(const Source& source) {
+BlockReader::Block BlockReader::read(const Source& source, Buffer& room) {
   const auto header = read_plain<BlockHeader>(source);
-  if (body_.size() < size_of(header)) body_.resize(header.size);
-  const MutableBytes body = std::span(body_).first(header.size);
+  if (room.size() < size_of(header)) room.resize(header.size);
+  const MutableBytes body = std::span(room).first(header.size);
   source(body);
-  return check(header, body);
+  return follow(header, body, true);
 }
 
-std::optional<BlockReader::Block> BlockReader::take(Bytes& stream) {
+std::optional<BlockReader::Block> BlockReader::take(Bytes& stream, bool verifies_entries) {
   Bytes rest = stream;
   const auto header = tidecast::take<BlockHeader>(rest);
   if (!header || rest.size() < size_of(*header)) return std::nullopt;
   stream = rest.subspan(header->size);
-  return check(*header, rest.first(header->size));
+  return follow(*header, rest.first(header->size), verifies_entries || header->kind != BlockKind::entries);
 }
 
 std::size_t BlockReader::size_of(const BlockHeader& header) const {
@@ -93,12 +93,17 @@ std::size_t BlockReader::size_of(const BlockHeader& header) const {
   return header.size;
 }
 
-BlockReader::Block BlockReader::check(const BlockHeader& header, Bytes body) {
-  ++blocks_;
-  checksum_ = checksum_of(checksum_, header, body);
-  if (checksum_ != header.checksum)
-    fail("block {} of the snapshot is damaged: its checksum is wrong", blocks_);
+BlockReader::Block BlockReader::follow(const BlockHeader& header, Bytes body, bool verifies) {
+  Block block{header.kind, body, {{++blocks_, std::exchange(checksum_, header.checksum), header.checksum}}};
+  if (!verifies) return block;
+  block.verify();
   return {header.kind, body};
+}
+
+void BlockReader::Block::verify() const {
+  if (unverified && checksum_of(unverified->before, {kind, static_cast<std::uint32_t>(body.size())}, body) !=
+                        unverified->checksum)
+    fail("block {} of the snapshot is damaged: its checksum is wrong", unverified->number);
 }
 
 }  // namespace tidecast::snapshot

@@ -59,7 +59,15 @@ class BlockReader {
   struct Block {
     BlockKind kind{};
     Bytes body;
+    // Of one that is not verified yet: its number, the last block's checksum and its own.
+    struct Unverified {
+      std::uint64_t number;
+      std::uint32_t before, checksum;
+    };
+    std::optional<Unverified> unverified{};
 
+    // Any thread. Throws on damage.
+    void verify() const;
     template <Plain T>
     T as() const {
       if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
@@ -69,13 +77,14 @@ class BlockReader {
     End as_end() const;
   };
   // Both throw on damage. The body is valid until the next read().
-  Block read(const Source& source);
+  Block read(const Source& source) { return read(source, body_); }
+  Block read(const Source& source, Buffer& room);
   // Takes the first block off `stream`, in place. Empty if it is not all there.
-  std::optional<Block> take(Bytes& stream);
+  std::optional<Block> take(Bytes& stream, bool verifies_entries = true);
 
  private:
   std::size_t size_of(const BlockHeader& header) const;
-  Block check(const BlockHeader& header, Bytes body);
+  Block follow(const BlockHeader& header, Bytes body, bool verifies);
 
   std::uint32_t checksum_ = 0;
   std::uint64_t blocks_ = 0;

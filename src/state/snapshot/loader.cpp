@@ -9,18 +9,14 @@ namespace {
 // Omitted records are put off until they make a run worth sharing among threads. That is once this share of
 // the capacity has come in entries, which bounds those that are early meanwhile.
 constexpr std::uint64_t kRunsToFill = 1024;
-
-bool is_well_formed(const EntryHeader& header, Bytes rest) {
-  const bool is_in_limits = header.space == table::Space::system ||
-                            (header.space == table::Space::user && header.value_size <= kMaxValueBytes &&
-                             header.key_size <= kMaxKeyBytes);
-  return is_in_limits && std::size_t{header.key_size} + header.value_size <= rest.size();
-}
+constexpr std::size_t kMostInRun = 64;  // Blocks, each of which keeps a buffer.
+// Fewer bytes of entries, or of records, are not worth sharing.
+constexpr std::size_t kLeastSharedEntries = 128 * 1024, kLeastSharedRecords = 24 * 1024;
 
 }  // namespace
 
 std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
-  const auto [kind, body] = block;
+  const BlockKind kind = block.kind;
   if ((kind == BlockKind::start) == replayed_.has_value()) {
     fail("the snapshot is malformed: its blocks are out of order");
   }
@@ -31,37 +27,52 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
       table_.clear_for_load();
       table_.begin_load();
       return std::nullopt;
-    case BlockKind::entries:
-      if (loaded_since_replay_ >= table_.capacity() / kRunsToFill) replay_omitted();
-      put_entries(body);
-      loaded_since_replay_ += body.size();
-      return std::nullopt;
-    case BlockKind::records: replay_records(body); return std::nullopt;
+    case BlockKind::entries: load_entries({&block, 1}); return std::nullopt;
+    case BlockKind::records: replay_records(block.body); return std::nullopt;
     case BlockKind::omitted: owed_ += block.as<std::uint64_t>(); return std::nullopt;
     case BlockKind::end: return finish(block.as_end());
   }
   fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
 }
 
-void Loader::put_entries(Bytes block) {
-  entries_.clear();
-  while (!block.empty()) {
-    const auto header = take<EntryHeader>(block);
-    if (!header || !is_well_formed(*header, block)) fail("the snapshot holds a malformed entry");
-    entries_.push_back({table_.view().key(header->space, to_text(block.first(header->key_size))),
-                        {block.subspan(header->key_size, header->value_size), header->written}});
-    block = block.subspan(header->key_size + header->value_size);
+// Entries never pass records that the stream carries, since those may be larger than any run.
+std::optional<log::Point> Loader::step(const Source& source) {
+  std::vector<BlockReader::Block> run;
+  std::uint64_t owed = 0;
+  for (std::size_t bytes = 0;;) {
+    if (bodies_.size() == run.size()) bodies_.emplace_back();
+    const BlockReader::Block block = blocks_.read(source, bodies_[run.size()]);
+    const bool joins = has_help() && (block.kind == BlockKind::entries || block.kind == BlockKind::omitted);
+    if (joins && block.kind == BlockKind::entries) run.push_back(block);
+    if (joins && block.kind == BlockKind::omitted) owed += block.as<std::uint64_t>();
+    bytes += sizeof(BlockHeader) + block.body.size();
+    if (joins && bytes < kRunBytes && run.size() < kMostInRun) continue;
+    if (!run.empty()) load_entries(run);
+    owed_ += owed;
+    return joins ? std::nullopt : load(block);
   }
-  // In one burst, so that the waits for their addresses' translations overlap.
-  for (const Parsed& each : entries_) table_.shadow().prefetch_to_index(each.key.hash);
-  // Records that were replayed may have brought a key already.
-  for (const auto& [key, entry] : entries_) {
-    if (const std::uint64_t place = table_.view().guess(key.hash))
-      table_.view().prefetch_record<true>(place,
-                                          table::Touch::start_of(key.bytes.size(), entry.value.size()));
-  }
-  for (const auto& [key, entry] : entries_)
-    entry.written > replayed_->sequence ? early_.hold(key, entry) : put(key, entry);
+}
+
+void Loader::load_entries(std::span<const BlockReader::Block> blocks) {
+  if (loaded_since_replay_ >= table_.capacity() / kRunsToFill) replay_omitted();
+  std::size_t bytes = 0;
+  for (const BlockReader::Block& block : blocks) bytes += block.body.size();
+  if (!entries_.load(blocks, replayed_->sequence, bytes < kLeastSharedEntries ? nullptr : gang()))
+    fail_to_fit();
+  loaded_since_replay_ += bytes;
+  loaded_ += bytes;
+}
+
+Gang* Loader::gang() {
+  if (!gang_ && has_help()) gang_.emplace("loader", helpers_);
+  return gang_ && !gang_->is_resting() ? &*gang_ : nullptr;
+}
+
+bool Loader::settle() {
+  if (!table_.settle_load()) return false;
+  if (Gang* const helped = gang())
+    helped->run(2 * helped->size(), [&](std::size_t) { table_.settle_load(); });
+  return true;
 }
 
 void Loader::put(const table::Key& key, const table::Entry& entry) {
@@ -82,16 +93,23 @@ void Loader::replay_records(Bytes block) {
   if (!block.empty()) fail("the snapshot is malformed: a block ends inside a record");
 }
 
+void Loader::replay(Bytes records) {
+  if (records.size() < kLeastSharedRecords || !gang()) return replay_records(records);
+  if (!replay_in_bulk(records)) fail_to_replay(records);
+}
+
+bool Loader::replay_in_bulk(Bytes records) {
+  if (!gang_) gang_.emplace("loader", helpers_);
+  if (!bulk_) bulk_ = std::make_unique<writes::BulkApplier>(table_, true, *gang_);
+  early_.make_way(records, putter());
+  return bulk_->run(records, *replayed_);
+}
+
 void Loader::replay_omitted() {
   while (owed_ > 0) {
     const Bytes records = omitted_ ? omitted_(owed_) : Bytes{};
     if (records.empty()) fail("the snapshot needs the log after write {}", replayed_->sequence.value);
-    if (!bulk_) {
-      const std::size_t threads = table_.has_one_thread() ? 1 : writes::BulkApplier::usual_threads();
-      bulk_ = std::make_unique<writes::BulkApplier>(table_, true, threads);
-    }
-    early_.make_way(records, putter());
-    if (!bulk_->run(records, *replayed_)) fail_to_replay(records);
+    if (!replay_in_bulk(records)) fail_to_replay(records);
     owed_ -= records.size();
   }
   loaded_since_replay_ = 0;
@@ -119,6 +137,7 @@ log::Point Loader::finish(const End& end) {
     fail("the snapshot's state at write {} has hash {:016x}, where its source had {:016x}",
          end.point.sequence.value, table_.hash(), end.hash);
   }
+  while (settle()) continue;
   if (!table_.end_load()) fail_to_fit();
   table_.publish(end.point.sequence);
   return end.point;

@@ -2,8 +2,7 @@
 
 #include <vector>
 
-#include "snapshot/blocks.hpp"
-#include "snapshot/early_entries.hpp"
+#include "snapshot/entry_loader.hpp"
 #include "writes/bulk_applier.hpp"
 
 namespace tidecast::snapshot {
@@ -30,23 +29,34 @@ struct TableError : Error {
 // more room than its source did, however the stream is interleaved.
 class Loader {
  public:
-  explicit Loader(table::Table& table, OmittedRecords omitted = {})
-      : table_(table), omitted_(std::move(omitted)), applier_(table) {}
+  // Helpers start only for a snapshot of over this many bytes.
+  static constexpr std::uint64_t kLoadedAlone = 8 << 20;
+  // They share a run of entries of about this many, which takes a millisecond without them.
+  static constexpr std::size_t kRunBytes = 1 << 20;
+
+  explicit Loader(table::Table& table, OmittedRecords omitted = {}, Helpers helpers = {})
+      : table_(table), omitted_(std::move(omitted)), helpers_(std::move(helpers)), applier_(table) {}
 
   // Loads one block; the first clears the table. After the last, returns the end, whose number is published.
   // Throws on damage, or if the state's hash is not the one recorded, and TableError if it does not fit.
   std::optional<log::Point> load(const BlockReader::Block& block);
-  std::optional<log::Point> step(const Source& source) { return load(blocks_.read(source)); }
+  // The same for several blocks of entries. Records that came between them may be replayed after them.
+  void load_entries(std::span<const BlockReader::Block> blocks);
+  // Loads the next block, or a run of entries and the block after it.
+  std::optional<log::Point> step(const Source& source);
+  // For whole records that the caller has verified, in place of a block of them.
+  void replay(Bytes records);
+  // Does a little of what the table has put off. False if there was none left.
+  bool settle();
+  // Whether runs of blocks load faster than single ones.
+  bool has_help() const { return helpers_.count > 0 && loaded_ >= kLoadedAlone; }
   // How far the records have been replayed. Empty before the first block.
   const std::optional<log::Point>& point() const { return replayed_; }
 
  private:
-  struct Parsed {
-    table::Key key;
-    table::Entry entry;
-  };
-
-  void put_entries(Bytes block);
+  // Null unless it has helpers, and they are not resting.
+  Gang* gang();
+  bool replay_in_bulk(Bytes records);
   void put(const table::Key& key, const table::Entry& entry);
   table::Visitor putter();
   void replay_records(Bytes block);
@@ -57,14 +67,17 @@ class Loader {
 
   table::Table& table_;
   OmittedRecords omitted_;
+  const Helpers helpers_;
+  std::optional<Gang> gang_;
   writes::Applier applier_;
-  std::unique_ptr<writes::BulkApplier> bulk_;  // For omitted records.
-  std::uint64_t owed_ = 0;                     // Bytes of them that have been put off.
-  std::uint64_t loaded_since_replay_ = 0;      // Bytes of entries.
+  std::unique_ptr<writes::BulkApplier> bulk_;
+  std::uint64_t owed_ = 0;                              // Bytes of omitted records that have been put off.
+  std::uint64_t loaded_ = 0, loaded_since_replay_ = 0;  // Bytes of entries.
   BlockReader blocks_;
+  std::vector<Buffer> bodies_;  // Of the blocks that step() has read.
   std::optional<log::Point> replayed_;
-  std::vector<Parsed> entries_;
   EarlyEntries early_;
+  EntryLoader entries_{table_, early_};
 };
 
 }  // namespace tidecast::snapshot

@@ -13,7 +13,8 @@ void write_still(const table::Table& table, const log::Point& applied, const Sin
 }
 
 log::Point load(const Source& source, table::Table& table, const OmittedRecords& omitted) {
-  Loader loader(table, omitted);
+  const std::size_t threads = table.has_one_thread() ? 1 : writes::BulkApplier::usual_threads();
+  Loader loader(table, omitted, {.count = threads - 1});
   for (;;) {
     if (const auto end = loader.step(source)) return *end;
   }

@@ -5,10 +5,9 @@
 namespace tidecast::snapshot {
 namespace {
 
-// It is not yet checked, but settling too soon does no harm.
-bool starts_with_end(Bytes stream) {
+bool starts_with(Bytes stream, BlockKind kind) {
   const auto header = take<BlockHeader>(stream);
-  return header && header->kind == BlockKind::end;
+  return header && header->kind == kind;
 }
 
 }  // namespace
@@ -16,8 +15,10 @@ bool starts_with_end(Bytes stream) {
 std::size_t Splicer::take(Bytes stream) {
   if (owed_ > 0 || is_done_) return 0;
   if (!has_preamble_) return take_preamble(stream);
-  is_settling_ = point() && starts_with_end(stream) && table_.settle_load();
+  // That block is not yet checked, but settling too soon does no harm.
+  is_settling_ = point() && starts_with(stream, BlockKind::end) && loader_.settle();
   if (is_settling_) return 0;
+  if (const std::size_t taken = has_help() ? take_run(stream) : 0) return taken;
   Bytes rest = stream;
   const auto block = reader_.take(rest);
   if (!block) return 0;
@@ -27,6 +28,24 @@ std::size_t Splicer::take(Bytes stream) {
     load(*block);
   }
   return stream.size() - rest.size();
+}
+
+// The entries that have arrived, ahead of the records between them.
+std::size_t Splicer::take_run(Bytes stream) {
+  run_.clear();
+  const Bytes all = stream.first(std::min(stream.size(), Loader::kRunBytes));
+  Bytes rest = all;
+  while (starts_with(rest, BlockKind::entries) || starts_with(rest, BlockKind::omitted)) {
+    const auto block = reader_.take(rest, false);
+    if (!block) break;
+    if (block->kind == BlockKind::entries) run_.push_back(*block);
+    if (block->kind == BlockKind::omitted) owed_ += block->as<std::uint64_t>();
+  }
+  if (!run_.empty()) loader_.load_entries(run_);
+  if (copy_) {
+    for (const BlockReader::Block& block : run_) writer_.write(block.kind, block.body, copy_);
+  }
+  return all.size() - rest.size();
 }
 
 std::size_t Splicer::take_preamble(Bytes stream) {
@@ -42,7 +61,8 @@ std::size_t Splicer::take_preamble(Bytes stream) {
 
 void Splicer::replay(Bytes records) {
   require(records.size() <= owed_, "a snapshot is given only the records that it asks for");
-  load({BlockKind::records, records});
+  loader_.replay(records);
+  if (copy_) writer_.write(BlockKind::records, records, copy_);
   owed_ -= records.size();
 }
 

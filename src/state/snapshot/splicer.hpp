@@ -12,7 +12,9 @@ namespace tidecast::snapshot {
 class Splicer {
  public:
   // `copy`, if set, gets the same snapshot with the records in place, which loads without a log.
-  Splicer(table::Table& table, Sink copy) : table_(table), copy_(std::move(copy)), loader_(table) {}
+  // It gets no more than one block's worth in a call.
+  Splicer(table::Table& table, Sink copy, Helpers helpers = {})
+      : copy_(std::move(copy)), loader_(table, {}, std::move(helpers)) {}
 
   // Loads the first part of `stream`, and returns its size. Zero if that part is not all there, if records
   // are owed, or if it is settling. This and replay() throw on damage, and if the log is not the writer's.
@@ -23,6 +25,8 @@ class Splicer {
   std::uint64_t owed() const { return owed_; }
   // Whole records, no more than are owed or than fit in a block.
   void replay(Bytes records);
+  // Whether it has threads to share many records among.
+  bool has_help() const { return loader_.has_help(); }
 
   // How far the log is replayed. Empty until the start has arrived.
   const std::optional<log::Point>& point() const { return loader_.point(); }
@@ -31,13 +35,14 @@ class Splicer {
 
  private:
   std::size_t take_preamble(Bytes stream);
+  std::size_t take_run(Bytes stream);
   void load(const BlockReader::Block& block);
 
-  table::Table& table_;
   Sink copy_;
   Loader loader_;
   BlockReader reader_;
   BlockWriter writer_;
+  std::vector<BlockReader::Block> run_;
   std::uint64_t owed_ = 0;
   bool has_preamble_ = false, is_settling_ = false, is_done_ = false;
 };

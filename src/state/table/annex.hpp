@@ -25,7 +25,7 @@ class Annex {
 
   // A load follows clear(), and another clear() abandons it. Until its end, the annex may put changes off,
   // and gives readers nothing. The end may take seconds, unless settle() has made those changes, a few at a
-  // time. Both return false if they meet damage.
+  // time. After its first call, several threads may settle at once. Both return false if they meet damage.
   virtual void begin_load() = 0;
   virtual bool is_settled() const = 0;
   [[nodiscard]] virtual bool settle() = 0;

@@ -3,6 +3,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "base/team.hpp"
 #include "writes/bulk_applier.hpp"
 #include "writes/change_encoder.hpp"
 #include "writes/test_primary.hpp"
