@@ -153,6 +153,9 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [tickets.md](tickets.md) | How is a stock client that resends kept from applying a write twice? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
 | [fields-in-the-tools.md](fields-in-the-tools.md) | How do imports, exports, `changes` and an audit of old data use layouts? |
+| [spilling-tools.md](spilling-tools.md) | How do `restore`, `export` and `changes` read a book that is larger than their memory? |
+| [import-prefix.md](import-prefix.md) | How does an import hold up only its own keys, and which keys has a spreadsheet damaged? |
+| [legacy-folder.md](legacy-folder.md) | What of the earlier formats could be confined to one folder, and what could not? |
 | [export-ends.md](export-ends.md) | How does an import know that an export was cut short? |
 | [operating.md](operating.md) | What did systemd, an upgrade and two cores show, and where did the tests spend their time? |
 | [watching-a-node.md](watching-a-node.md) | How is a stuck node watched, stopped and restarted? |

@@ -61,9 +61,9 @@ std::array<std::string, 2> exports_of(const Pairs& pairs) {
 }
 
 TEST(Rows, KeysThatASpreadsheetHasDamagedAreRefusedUnlessMarked) {
-  for (const std::string key :
-       {"1.23457E+11", "1,5E-05", "-1E+20", "1-Mar", "12-Dec-26", "Sep-02", "3/1/2027", "01/03/27 10:31",
-        "10:31:00 AM", "#NAME?", "#DIV/0!", "Err:502", "4111111111111110"}) {
+  for (const std::string key : {"1.23457E+11", "1,5E-05", "-1E+20", "1-Mar", "12-Dec-26", "14 Mar 2027",
+                                "14.03.2027", "123456.0", "Sep-02", "3/1/2027", "01/03/27 10:31",
+                                "10:31:00 AM", "#NAME?", "#DIV/0!", "Err:502", "4111111111111110"}) {
     SCOPED_TRACE(key);
     for (const char* title : {"key", "key_escaped"})
       EXPECT_THAT([&] { read(fmt::format("{};value\n{};x\n", title, key)); }, is_bad_row("spreadsheet"));
@@ -76,7 +76,7 @@ TEST(Rows, KeysThatASpreadsheetHasDamagedAreRefusedUnlessMarked) {
     }
   }
   for (const std::string key : {"7", "007", "1e5", "12e34", "2027-01-05", "7:12", "1/2", "#general",
-                                "1-Market", "USD-12", "1.5", "123456789012340"})
+                                "1-Market", "USD-12", "1.0", "1.2.3", "10.0.0.1", "1.5", "123456789012340"})
     EXPECT_EQ(read("key,value\n" + key + ",x\n"), (Pairs{{key, "x"}}));
   EXPECT_EQ(read("key,value\n4111111111111110,x\n4111111111111111,x\n").size(), 2);
 }

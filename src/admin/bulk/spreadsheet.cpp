@@ -22,12 +22,15 @@ bool may_be_a_form(std::string_view key) {
   const std::size_t start = key[0] == '-' ? 1 : 0;
   const std::size_t digits =
       std::find_if_not(key.begin() + start, key.end(), absl::ascii_isdigit) - key.begin();
-  if (digits == start || digits == key.size() || digits > start + 4) return false;
+  if (digits == start || digits == key.size()) return false;
+  if (digits > start + 3) return key.substr(digits) == ".0";
   switch (key[digits]) {
     case ':': return key.ends_with('M');
+    case ' ':
     case '-': return key.size() > digits + 3 && absl::ascii_isupper(key[digits + 1]);
     case '/': return std::ranges::count(key, '/') == 2;
-    default: return key.find_first_of("+-", digits) != std::string_view::npos;
+    default:
+      return std::ranges::count(key, '.') == 2 || key.find_first_of("+-", digits) != std::string_view::npos;
   }
 }
 
@@ -38,7 +41,9 @@ std::string_view spreadsheets_form(std::string_view key) {
   static const std::string month = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
   static const std::pair<std::regex, std::string_view> forms[] = {
       {std::regex(R"(-?\d([.,]\d+[Ee][+-]|[Ee]\+)\d{2,3})"), "a rounded number"},
-      {std::regex(R"(\d\d?-)" + month + R"((-\d\d)?|)" + month + R"(-\d\d)"), "a date"},
+      {std::regex(R"(-?\d{4,}\.0)"), "a number with a point"},
+      {std::regex(R"([0-3]\d\.[01]\d\.(19|20)\d\d)"), "a date"},
+      {std::regex(R"(\d\d?[- ])" + month + R"(([- ](19|20)?\d\d)?|)" + month + R"(-\d\d)"), "a date"},
       {std::regex(R"([0-3]?\d/[0-3]?\d/(19|20)?\d\d( \d\d?(:\d\d){1,2}( [AP]M)?)?)"), "a date"},
       {std::regex(R"(\d\d?(:\d\d){1,2} [AP]M)"), "a time"},
       {std::regex(R"(#(NAME\?|VALUE!|REF!|DIV/0!|NUM!|NULL!|N/A|ERROR!|####+)|Err:5\d\d)"), "an error"}};
