@@ -69,8 +69,8 @@ TEST(Client, ChecksTheLowerOfItsTwoNumbersToo) {
   EXPECT_EQ(client.sequence(), 12);
   EXPECT_EQ(client.read_after(20, {"a"}).refusal, Refusal::discarded);
   EXPECT_EQ(client.sequence(), 0);
-  EXPECT_THAT(node.heard(), ElementsAre("READAFTER 0 a", "READAFTER 12 a", "READRANGEAFTER 5 a 0 0",
-                                        "READAFTER 20 a", "READRANGEAFTER 12 a 0 0"));
+  EXPECT_THAT(node.heard(), ElementsAre("READAFTER 0 a", "READAFTER 12 a", "READRANGEAFTER 5",
+                                        "READAFTER 20 a", "READRANGEAFTER 12"));
 }
 
 TEST(Client, AWriteDoesNotHideThatAnEarlierReadWasDiscarded) {
@@ -81,7 +81,7 @@ TEST(Client, AWriteDoesNotHideThatAnEarlierReadWasDiscarded) {
     ASSERT_EQ(client.read({"a"}).sequence, 12);
     ASSERT_EQ(client.write(Write()).sequence, 50);
     replica.override_with([](const Reply& command) -> std::optional<std::string> {
-      if (command.items.size() < 3) return std::nullopt;
+      if (command.items.size() < 3 && command.items[0] != "READRANGEAFTER") return std::nullopt;
       if (std::ranges::count(command.items, "12") > 0) return "-ERR DISCARDED";
       return command.items[0] == "LIST" ? "*2\r\n:60\r\n:0" : "*2\r\n:60\r\n$-1";
     });
@@ -95,7 +95,7 @@ TEST(Client, AReadThatSpansAPowerCutDoesNotHideAnotherThreadsDiscardedRead) {
   std::atomic<bool> is_held = false, is_cut = false;
   ScriptedNode first({"-BEHIND", "*2\r\n:12\r\n$-1"}), second({});
   const auto after_the_cut = [&](const Reply& command) -> std::optional<std::string> {
-    if (command.items.size() < 3) return std::nullopt;
+    if (command.items.size() < 3 && command.items[0] != "READRANGEAFTER") return std::nullopt;
     for (is_held = true; !is_cut;) std::this_thread::sleep_for(1ms);
     return command.items[1] == "12" ? "-ERR DISCARDED" : fmt::format("*2\r\n:{}\r\n$-1", kAfterTheCut);
   };

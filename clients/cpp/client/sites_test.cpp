@@ -102,7 +102,7 @@ TEST(Sites, AReadThatSpansAPromotionDoesNotHideTheLossOfAnotherThreadsWrite) {
   client.last_request();
   std::optional<Outcome> outcome;
   second.override_with([&](const Reply& command) -> std::optional<std::string> {
-    if (command.items.size() < 3) return std::nullopt;
+    if (command.items.size() < 3 && command.items[0] != "READRANGEAFTER") return std::nullopt;
     if (!outcome) outcome = client.write(any_write());
     return command.items[1] == "5" ? "-ERR DISCARDED" : "*2\r\n:1099511627783\r\n$-1";
   });
@@ -118,7 +118,7 @@ TEST(Sites, NorTheLossOfAWriteThatOnlyAFailedGuardShowed) {
   client.last_request();
   std::optional<Outcome> outcome;
   second.override_with([&](const Reply& command) -> std::optional<std::string> {
-    if (command.items.size() < 3) return std::nullopt;
+    if (command.items.size() < 3 && command.items[0] != "READRANGEAFTER") return std::nullopt;
     if (!outcome) outcome = client.write(any_write());
     return command.items[1] == "6" ? "-ERR DISCARDED" : "*2\r\n:1099511627783\r\n$-1";
   });
