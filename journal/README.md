@@ -157,6 +157,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [import-prefix.md](import-prefix.md) | How does an import hold up only its own keys, and which keys has a spreadsheet damaged? |
 | [legacy-folder.md](legacy-folder.md) | What of the earlier formats could be confined to one folder, and what could not? |
 | [export-ends.md](export-ends.md) | How does an import know that an export was cut short? |
+| [format-gate.md](format-gate.md) | How does a cluster change its format with no stop, and with a way back? |
 | [operating.md](operating.md) | What did systemd, an upgrade and two cores show, and where did the tests spend their time? |
 | [watching-a-node.md](watching-a-node.md) | How is a stuck node watched, stopped and restarted? |
 

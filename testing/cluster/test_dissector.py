@@ -9,7 +9,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 HEADER_SOURCE = (ROOT / "src/io/frame/header.hpp").read_text()
-VERSION = int(re.search(r"kVersion = (\d+)", HEADER_SOURCE)[1])
+VERSION = int(re.search(r"kNewestFormat = (\d+)", (ROOT / "src/base/formats.cpp").read_text())[1])
 KINDS = {name: int(number) for name, number in re.findall(r"^  (\w+) = (\d+),", HEADER_SOURCE, re.MULTILINE)}
 LIFE = bytes(range(16))
 TAG = b"T" * 16

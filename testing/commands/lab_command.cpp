@@ -94,7 +94,11 @@ const Command kLabStart("lab start", "Start nodes that are down", [](CLI::App& c
   auto settings = std::make_shared<std::vector<std::string>>();
   command.add_option("--set", *settings, "Change a setting first, as key=value. Repeatable")
       ->allow_extra_args(false);
-  on_nodes(command, [=](const Lab& lab, const NodeSet& nodes) { lab.start(nodes, *settings); });
+  const CLI::Option* program =
+      command.add_option("--program", "Run this `tidecast` on them from now on")->check(CLI::ExistingFile);
+  on_nodes(command, [=](const Lab& lab, const NodeSet& nodes) {
+    lab.start(nodes, *settings, *program ? std::filesystem::absolute(program->as<std::string>()) : "");
+  });
 });
 
 const Command kLabPause("lab pause", "Freeze nodes with SIGSTOP", [](CLI::App& command) {

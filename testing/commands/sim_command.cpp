@@ -110,6 +110,8 @@ const Command kSim("sim", "Run the protocol on simulated machines, under seeded 
   app.add_flag("--crashes", options->sweep.fixed.has_crashes,
                "Let half of the kills spare the sentry, which tells the other voters");
   app.add_flag("--stalls", options->sweep.fixed.has_stalls, "Stall applier and sequencer threads");
+  app.add_flag("--rollout", options->sweep.fixed.has_rollout,
+               "Roll a next release forward and back, and finish");
   app.add_option("--history", options->sweep.fixed.history_length, "How many epochs a history holds")
       ->check(CLI::Range(std::size_t{3}, log::History::kMost))
       ->capture_default_str();

@@ -50,7 +50,7 @@ Seeds seeds() {
   Buffer input;
   for (std::uint64_t count = 0; count < 8; count++) {
     const Header header{.ether_type = frame::kEtherTypeBigEndian,
-                        .version = frame::kVersion,
+                        .version = static_cast<std::uint8_t>(kOldestFormat),
                         .receiver = kEveryone,
                         .body_size = 4,
                         .key_id = frame::key_id(kKey),

@@ -140,8 +140,9 @@ void Lab::wipe(const fault::NodeSet& nodes) const {
   request(dir_, {{"do", "wipe"}, {"nodes", encode(nodes)}});
 }
 
-void Lab::start(const fault::NodeSet& nodes, std::span<const std::string> settings) const {
-  request(dir_, {{"do", "start"}, {"nodes", encode(nodes)}, {"settings", settings}});
+void Lab::start(const fault::NodeSet& nodes, std::span<const std::string> settings,
+                const std::string& program) const {
+  request(dir_, {{"do", "start"}, {"nodes", encode(nodes)}, {"settings", settings}, {"program", program}});
   wait_for(*this, nodes, Asking::nodes, kProcessTimeout, "answering", [](const NodeState& node) {
     expect_up(node);
     return node.paused || node.role;

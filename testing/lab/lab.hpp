@@ -33,8 +33,10 @@ class Lab {
   void crash(const fault::NodeSet& nodes) const;  // Spares a voter's sentry.
   void stop(const fault::NodeSet& nodes) const;
   void wipe(const fault::NodeSet& nodes) const;
-  // Returns once each answers clients. `settings` are "key=value", and last for later starts too.
-  void start(const fault::NodeSet& nodes, std::span<const std::string> settings = {}) const;
+  // Returns once each answers clients. `settings` are "key=value", and last for later starts too, as does
+  // another `program`.
+  void start(const fault::NodeSet& nodes, std::span<const std::string> settings = {},
+             const std::string& program = {}) const;
   // Returns once they are stopped. The supervisor wakes them after `time`, if there is one.
   void pause(const fault::NodeSet& nodes, std::optional<Duration> time) const;
   void resume(const fault::NodeSet& nodes) const;

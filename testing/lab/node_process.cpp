@@ -50,7 +50,8 @@ NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placem
                    options.first_port ? *options.first_port + options.nodes[index] - options.nodes[0] : 0),
       metrics_port_("127.0.0.1", 0),
       state_(describe(index, options, placement, client_port_, metrics_port_)),
-      config_(state_, placement.nodes[index], options, placement, networks) {
+      config_(state_, placement.nodes[index], options, placement, networks),
+      program_(server_program() + (state_.stand_in ? "-stand-in" : "")) {
   for (const auto& path : {state_.data, state_.table, state_.log}) create_directories(path.parent_path());
   // The table's own mode decides who reads it.
   chmod(state_.table.parent_path().c_str(), S_IRWXU | S_IXGRP | S_IXOTH);
@@ -75,8 +76,7 @@ void NodeProcess::start() {
   const Fd log(open(state_.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!log) fail_errno("cannot open {}", state_.log.string());
   std::vector<std::string> arguments = clock_wrapper(state_);
-  arguments.insert(arguments.end(), {server_program() + (state_.stand_in ? "-stand-in" : ""), "serve",
-                                     "--config", state_.config});
+  arguments.insert(arguments.end(), {program_, "serve", "--config", state_.config});
   state_.pid = spawn({.arguments = std::move(arguments),
                       .output = log.get(),
                       .network = network_,

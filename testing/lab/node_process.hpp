@@ -31,6 +31,8 @@ class NodeProcess {
   const NodeState& state() const { return state_; }
   NodeConfig& config() { return config_; }
 
+  // For its later starts.
+  void install(const std::string& program) { program_ = program; }
   // Does nothing if it is up.
   void start();
   // Does nothing if it is not.
@@ -49,6 +51,7 @@ class NodeProcess {
   ReservedPort metrics_port_;
   NodeState state_;
   NodeConfig config_;
+  std::string program_;
 };
 
 }  // namespace tidecast::lab

@@ -194,6 +194,7 @@ void Supervisor::act_on_nodes(const std::string& verb, const Json& request) {
       if (request.contains("wake_after")) wake_times_[&node] = Clock::now() + Duration(request["wake_after"]);
     } else if (verb == "start") {
       for (const Json& setting : request.at("settings")) node.config().change(setting.get<std::string>());
+      if (const std::string program = request.at("program"); !program.empty()) node.install(program);
       // As on a machine of its own, it may fill its table on its own core too, where that disturbs nobody.
       std::vector<int> cores = placement_.background_cores;
       if (!busy_cores.contains(node.state().core)) cores.push_back(*node.state().core);

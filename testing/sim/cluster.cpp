@@ -1,5 +1,7 @@
 #include "sim/cluster.hpp"
 
+#include "sim/rollout.hpp"
+
 namespace tidecast::sim {
 
 Cluster::Cluster(World& the_world, const Scenario& the_scenario, const Seed* seed)
@@ -67,6 +69,9 @@ void Cluster::start(Machine& machine) {
   machine.stopped = nullptr;
   try {
     processes_.push_back(std::make_unique<Process>(*this, machine, earlier));
+  } catch (const LaterFormat&) {
+    rollout->on_refusal(machine);
+    return start(machine);
   } catch (const Error& error) {
     if (!machine.is_corrupt)
       violate(kDurability, "node {} cannot read its own folder: {}", machine.node, error.what());

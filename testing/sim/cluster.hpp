@@ -10,11 +10,12 @@ struct Machine {
   NodeId node = 0;
   Address address;
   Folder folder;
-  Process* process = nullptr;  // While one is alive.
-  Process* stopped = nullptr;  // The last one, if it left its table for the next.
-  Instant starts{};            // When the next will be started.
-  bool is_corrupt = false;     // Its folder was damaged on purpose.
-  bool is_stranger = false;    // Its folder is of another history, which the oracle does not know.
+  Format release = kNewestFormat;  // The newest that its next process runs.
+  Process* process = nullptr;      // While one is alive.
+  Process* stopped = nullptr;      // The last one, if it left its table for the next.
+  Instant starts{};                // When the next will be started.
+  bool is_corrupt = false;         // Its folder was damaged on purpose.
+  bool is_stranger = false;        // Its folder is of another history, which the oracle does not know.
   bool is_retired = false;
   bool garbles_snapshots = false;  // None that it gives can be loaded.
   double slowdown = 1;             // Of its processor.
@@ -48,6 +49,8 @@ class Attendant {
   virtual void before_poll(Process& process, Instant now) = 0;
   virtual void after_poll(Process& process) = 0;
 };
+
+class Rollout;
 
 // Every machine, and all that they share.
 class Cluster {
@@ -90,6 +93,7 @@ class Cluster {
   bool has_stray_writes = false;
   bool has_three_old_folders = false;  // Otherwise no witness may find fault with the voters.
   Attendant* attendant = nullptr;
+  Rollout* rollout = nullptr;
   std::string label;  // Begins its nodes' notes.
   Duration transfer_step = scenario.transfer_step;
 

@@ -20,6 +20,7 @@ void Network::detach(const Port& port) { std::erase(ports_, &port); }
 
 void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, Bytes tail) {
   const frame::Header header{.destination = to == kEveryone ? frame::kBroadcast : frame::Mac{},
+                             .version = static_cast<std::uint8_t>(from.format),
                              .kind = kind,
                              .sender = from.node,
                              .receiver = to,

@@ -18,6 +18,8 @@ class Process final : public Port, public replication::Host {
   // Throws an Error if the machine's folder is damaged. `earlier` is null, or has kept its table.
   Process(Cluster& cluster, Machine& machine, Process* earlier);
 
+  const Format release;
+
   bool is_alive() const { return peer_.has_value(); }
   bool is_paused() const;
   // While it is alive.
@@ -98,6 +100,8 @@ class Process final : public Port, public replication::Host {
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
   void flush() override {}
   void set_affiliation(const frame::Affiliation& own) override;
+  Format newest_format() const override { return release; }
+  void set_format(Format own) override { format = own; }
   void write_log(Position end) override { drive_->write_to(end); }
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;
@@ -184,6 +188,7 @@ class Process final : public Port, public replication::Host {
   Instant syncs_witness_{};
   Instant last_scrub_ = last_turn_;
   bool refuses_snapshot_ = false;
+  bool has_met_later_frame_ = false;
   bool has_flipped_bit_ = false;
   bool had_wrong_hash_ = false;  // For a snapshot that ended in this turn.
 };

@@ -6,6 +6,7 @@
 
 #include "base/fd.hpp"
 #include "sim/pool.hpp"
+#include "sim/rollout.hpp"
 #include "sim/stalls.hpp"
 #include "sim/trial.hpp"
 #include "sim/two_sites.hpp"
@@ -39,6 +40,11 @@ Result simulate(std::uint64_t seed, const Fixed& fixed) {
   if (fixed.history_length < scenario.history_length)
     scenario.shorten_history(world.dice, fixed.history_length);
   scenario.has_crashes = fixed.has_crashes;
+  if (fixed.has_rollout) {
+    scenario.latency_b.reset();  // A real envelope opens no frame of the next format.
+    scenario.faults_end *= 2;
+    scenario.fault_gap *= 2;
+  }
   if (fixed.has_two_sites) TwoSites::adapt(world.dice, scenario);
   world.note("{}", scenario.describe());
   std::string failure;
@@ -52,6 +58,8 @@ Result simulate(std::uint64_t seed, const Fixed& fixed) {
       std::optional<Pool> pool;
       if (fixed.has_forgets) pool.emplace(trial.cluster);
       if (fixed.has_stalls) plan_stalls(trial.cluster);
+      std::optional<Rollout> rollout;
+      if (fixed.has_rollout) rollout.emplace(trial.cluster).play();
       trial.run_for(scenario.faults_end);
       trial.settle();
     }

@@ -25,6 +25,7 @@ struct Fixed {
   bool has_two_sites = false;
   bool has_crashes = false;
   bool has_stalls = false;
+  bool has_rollout = false;
 };
 
 // Draws a scenario, runs its faults, and then demands progress.

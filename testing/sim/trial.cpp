@@ -88,7 +88,8 @@ bool Trial::has_quorum() {
     };
     // Otherwise it is about to exit.
     const auto fits = [&](const Process* other) {
-      return other->peer().log().end().capacity <= voter->table().capacity();
+      const log::Point& end = other->peer().log().end();
+      return end.capacity <= voter->table().capacity() && end.gate.needed <= voter->release;
     };
     // The same may befall it when the first capacity is logged.
     if (voter->peer().log().applied().capacity == 0 && cluster.may_have_double_capacity &&

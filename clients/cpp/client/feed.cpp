@@ -151,6 +151,8 @@ void Feed::ask(std::string_view cursor) {
   // The first reply shows at once whether this node will do.
   const std::string wait = std::to_string(cursor == "NEXT" ? options_.wait / 1ms : 0);
   std::vector<std::string_view> words{"CHANGES", cursor, options_.raw ? "RAW" : "PACKED", "WAIT", wait};
+  const std::string format = std::to_string(options_.format);
+  if (options_.raw) words.insert(words.end(), {"FORMAT", format});
   if (options_.imports) words.emplace_back("IMPORTS");
   for (const std::string& prefix : options_.prefixes) words.insert(words.end(), {"PREFIX", prefix});
   Link& link = *link_;

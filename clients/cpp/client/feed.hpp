@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/feed_format.hpp"
+#include "base/formats.hpp"
 #include "client/checkup.hpp"
 #include "client/rota.hpp"
 #include "client/round.hpp"
@@ -24,6 +25,7 @@ struct FeedOptions {
   std::vector<std::string> asks_last{};  // In this order.
   // It costs six round trips, and is needless if the cluster was given every voter.
   bool finds_voters = true;
+  Format format = kNewestFormat;  // The newest of the raw records that it takes.
 };
 
 // The feed cannot go on from its cursor, now or later.

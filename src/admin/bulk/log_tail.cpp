@@ -185,7 +185,9 @@ class Tail {
     start_after(broken.cause == Cause::discarded ? broken.number : next_ - 1);
     return std::nullopt;
   } catch (const Error& refusal) {
-    if (!options_.endures || (!was_served_ && std::string_view(refusal.what()).starts_with("NOPERM"))) throw;
+    const std::string_view text = refusal.what();
+    if (!options_.endures || text.starts_with("NEWFORMAT") || (!was_served_ && text.starts_with("NOPERM")))
+      throw;
     std::this_thread::sleep_for(1s);  // Nodes log each refusal.
     renew_login();
     return std::nullopt;
@@ -207,8 +209,7 @@ class Tail {
     const log::RecordHeader& header = record.header;
     if (last_ ? header.first() != next_ || header.previous_epoch < last_->epoch : header.first() > next_)
       fail("the voters' log does not go on from write {}", next_.value - 1);
-    append(fresh_, bytes_of(header));
-    append(fresh_, record.body);
+    append(fresh_, {record.body.data() - sizeof header, header.size});
     last_ = header;
     next_ = header.last().next();
   }

@@ -82,10 +82,18 @@ std::string stalled_writes(const Survey& survey) {
 // A node that is not heard may be cut off, and then refuses reads.
 std::vector<std::string> complaints_of(const Survey& survey, const NodeStatus& node) {
   const bool has_primary = survey.primary || survey.is_partial;
+  // Such a node hears no primary, so it reports too seldom to count as heard.
+  if (node.newest_format != 0 && node.newest_format < survey.format)
+    return {fmt::format("last ran a release that lacks the cluster's format {}: install a later one",
+                        survey.format)};
   if (node.state == State::unheard)
     return has_primary ? std::vector<std::string>{"not heard, so stopped or cut off"}
                        : std::vector<std::string>{};
   std::vector<std::string> found = node.troubles;
+  if (node.raw_reader_format != 0 && node.raw_reader_format < survey.format) {
+    found.push_back(fmt::format("gives no log to the archiver or warm copy at {}, which takes only format {}",
+                                node.raw_reader, node.raw_reader_format));
+  }
   if (node.sync_ms >= kStalledMs)
     found.push_back(
         fmt::format("its disk takes {} ms over a sync, or has no room for its log", node.sync_ms));

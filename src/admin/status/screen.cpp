@@ -166,6 +166,13 @@ std::string versions_line(const Survey& survey) {
   for (const auto& [version, group] : versions)
     line += fmt::format(", version {}{}", version,
                         versions.size() == 1 ? "" : " on " + list_of(group, kLongestList));
+  if (survey.format != 0) line += fmt::format(", format {}", survey.format);
+  const auto is_later = [&](const NodeStatus& node) { return node.newest_format > survey.format; };
+  if (const auto later = std::ranges::count_if(survey.nodes, is_later); later > 0) {
+    line +=
+        fmt::format("\nUpgrade  {} of {} nodes run the next format. Any can go back until `upgrade finish`.",
+                    later, survey.nodes.size());
+  }
   return line + "\n";
 }
 

@@ -37,6 +37,9 @@ struct NodeStatus {
   std::uint64_t dead_networks = 0;        // Bit 0 for A, and bit 1 for B.
   std::array<std::string, 2> lossy_from;  // For A and B: a node whose frames it keeps losing, if any.
   std::string version;
+  std::uint64_t newest_format = 0;  // That its release runs.
+  std::string raw_reader;           // Where the one with the oldest format reads its log from, if any does.
+  std::uint64_t raw_reader_format = 0;
   std::uint64_t uptime_ms = 0;
   std::vector<std::string> troubles;  // Phrases, such as "its thread is stuck".
   bool has_lost_folder = false;
@@ -68,6 +71,7 @@ struct Survey {
   std::uint64_t keys = 0;
   std::uint64_t memory_used = 0;
   std::uint64_t memory_capacity = 0;
+  std::uint64_t format = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t log_lasts_ms = 0;  // At the last minute's rate. Zero if that wrote nothing.
   std::uint64_t frames_retransmitted = 0;

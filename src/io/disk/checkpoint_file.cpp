@@ -112,6 +112,7 @@ CheckpointLabel read_checkpoint_label(const wal::File& file) {
   }
   const auto label =
       offset > wal::kBlock ? load<CheckpointLabel>(stored->data()) : legacy::widen_label(file, *stored);
+  label.end.gate.expect_known();
   const std::uint64_t size = offset + wal::whole_blocks(label.stream_bytes);
   if (file.size() != size)
     throw wal::Damage(file.path(), fmt::format("it has {} bytes, not {}", file.size(), size));

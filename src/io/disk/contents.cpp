@@ -146,6 +146,7 @@ log::Point Contents::find_end() {
     if (at >= checkpoint.end.position) end.advance(record);
     at = at + record.header.size;
   });
+  end.gate.expect_known();
   return end;
 }
 

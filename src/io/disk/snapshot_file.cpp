@@ -56,6 +56,8 @@ auto SnapshotFile::blaming_file(Read read) {
     return read();
   } catch (const wal::Damage&) {
     throw;  // Of the log.
+  } catch (const LaterFormat&) {
+    throw;
   } catch (const snapshot::TableError& error) {
     fail("cannot load {}: {}", path_.string(), error.what());
   } catch (const Error& error) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/formats.hpp"
 #include "frame/keys.hpp"
 #include "frame/message.hpp"
 #include "frame/sealer.hpp"
@@ -14,6 +15,7 @@ struct Rejections {
   std::uint64_t other_version = 0;  // From a node that speaks another frame version.
   std::uint64_t unauthentic = 0;    // Damaged, or from another cluster.
   std::uint64_t replayed = 0;       // Seen before, or too old to tell.
+  std::uint8_t last_version = 0;    // Of the last `other_version`.
 };
 
 // Seals one incarnation's frames and opens everyone else's. One thread only.
@@ -32,6 +34,8 @@ class Envelope {
   void set_group(const Mac& group);
   // For the frames that it seals from now on. It learns addresses only from those of the same cluster.
   void set_affiliation(const Affiliation& affiliation);
+  // Likewise. It opens those of every format that this release runs.
+  void set_format(Format format);
 
   // A frame for each side, whose body is `head` then `tail`. Each has a nonce that no other call gives.
   std::array<Letter, kSides> address(NodeId to, Kind kind, Bytes head, Bytes tail);

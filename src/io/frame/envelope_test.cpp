@@ -28,7 +28,7 @@ struct Node : Envelope {
   }
   Mac route_to(NodeId to) { return load<Header>(frame(to).data()).destination; }
   std::uint64_t rejected() const {
-    const auto [malformed, other_version, unauthentic, replayed] = rejections();
+    const auto [malformed, other_version, unauthentic, replayed, last_version] = rejections();
     return malformed + other_version + unauthentic + replayed;
   }
 
@@ -173,7 +173,7 @@ TEST_F(EnvelopeTest, RejectsEveryFlippedBitAndLearnsNothingFromIt) {
 
 TEST_F(EnvelopeTest, ADamagedVersionByteIsNotAnotherVersion) {
   Buffer frame = sender.frame();
-  frame[offsetof(Header, version)] = std::byte{kVersion + 1};
+  frame[offsetof(Header, version)] = static_cast<std::byte>(kNewestFormat + 1);
   EXPECT_FALSE(receiver.open(frame));
   EXPECT_EQ(receiver.rejections().other_version, 0);
   EXPECT_EQ(receiver.rejections().unauthentic, 1);
@@ -182,7 +182,7 @@ TEST_F(EnvelopeTest, ADamagedVersionByteIsNotAnotherVersion) {
 TEST_F(EnvelopeTest, CountsAnotherVersionWhateverItsShape) {
   Buffer frame = sender.frame();
   frame.back() ^= std::byte{1};  // The tag covers the version, so theirs differs.
-  frame[offsetof(Header, version)] = std::byte{kVersion + 1};
+  frame[offsetof(Header, version)] = static_cast<std::byte>(kNewestFormat + 1);
   EXPECT_FALSE(receiver.open(frame));
   EXPECT_FALSE(receiver.open(Bytes(frame).first(kEthernetHeaderBytes + 1)));
   EXPECT_EQ(receiver.rejections().other_version, 2);

@@ -13,6 +13,7 @@ namespace tidecast::frame {
 struct Message {
   Message(const Header& header, Bytes clear_head, Bytes clear_tail)
       : kind(header.kind),
+        format(header.version),
         sender(header.sender),
         is_broadcast(header.receiver == kEveryone),
         incarnation(header.incarnation),
@@ -35,6 +36,7 @@ struct Message {
   Bytes tail() const { return tail_bytes; }
 
   Kind kind;
+  std::uint8_t format;
   NodeId sender;
   bool is_broadcast;
   Incarnation incarnation;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/formats.hpp"
+
 namespace tidecast::wal {
 namespace {
 
@@ -37,10 +39,9 @@ std::optional<Buffer> read_label(const File& file, std::uint64_t offset, std::st
       load<std::uint32_t>(&block[kChecksumAt]) != checksum(Bytes(block).first(kChecksumAt))) {
     return std::nullopt;
   }
-  if (const auto version = load<std::uint32_t>(&block[kVersionAt]); version == 0 || version > kVersion) {
-    fail("{} has format version {}, and this program reads up to version {}: run the Tidecast that wrote it",
-         file.path().string(), version, kVersion);
-  }
+  const auto version = load<std::uint32_t>(&block[kVersionAt]);
+  if (version == 0) fail("{} has no format version", file.path().string());
+  if (version > kNewestFormat) throw LaterFormat(file.path().string(), version);
   return Buffer(&block[kFieldsAt], &block[kChecksumAt]);
 }
 

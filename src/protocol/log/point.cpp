@@ -69,6 +69,8 @@ void Point::advance(const Record& record) {
     roster = load<Roster>(record.body.data());
   } else if (header.kind == RecordKind::capacity) {
     capacity = load<std::uint64_t>(record.body.data());
+  } else if (header.kind == RecordKind::format) {
+    gate = load<Gate>(record.body.data());
   }
   if (header.count > 0) numbered_unix_ns = header.unix_ns;
   position = position + header.size;

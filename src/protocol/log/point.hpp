@@ -85,6 +85,7 @@ struct Point {
   // is known.
   EpochStart cold_start;
   Eras eras;  // Those that no witness can be of may be missing.
+  Gate gate;
 
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);

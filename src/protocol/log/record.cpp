@@ -14,6 +14,7 @@ bool is_well_formed(const RecordHeader& header) {
     case RecordKind::mark: return header.size == sizeof header && header.count == 0;
     case RecordKind::joining: return header.size == sizeof header + sizeof(Roster) && header.count == 0;
     case RecordKind::site: return header.size == sizeof header + sizeof(Site);
+    case RecordKind::format: return header.size == sizeof header + sizeof(Gate) && header.count == 0;
     case RecordKind::capacity:
       return header.size == sizeof header + sizeof(std::uint64_t) && header.count == 0;
   }
@@ -21,9 +22,18 @@ bool is_well_formed(const RecordHeader& header) {
 }
 
 // Its size counts as the number of bytes that are summed.
-std::uint32_t checksum_of(RecordKind kind, Bytes record) {
+std::uint32_t checksum_of(Bytes record) {
   const Bytes rest = record.subspan(offsetof(RecordHeader, epoch));
-  return std::max(checksum(rest, static_cast<std::uint32_t>(kind)) >> 8, 1U);
+  return std::max(checksum(rest, load<std::uint8_t>(&record[offsetof(RecordHeader, kind)])) >> 8, 1U);
+}
+
+// Every format keeps the header and its checksum, which tells a later kind of record from damage.
+[[noreturn, gnu::cold]] void refuse(const RecordHeader& header, Bytes bytes) {
+  constexpr auto kLastKind = RecordKind::format;
+  if (header.kind > kLastKind && header.size >= sizeof header && header.size <= bytes.size() &&
+      header.checksum == checksum_of(bytes.first(header.size)))
+    throw LaterFormat(fmt::format("the log record after write {}", header.previous.value));
+  fail("malformed log record after write {}", header.previous.value);
 }
 
 bool is_long_opening(const Record& record) {
@@ -55,7 +65,7 @@ ClusterId restored_book(const Record& record) {
 std::optional<Record> take_record(Bytes& bytes) {
   if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
   const auto header = load<RecordHeader>(bytes.data());
-  if (!is_well_formed(header)) fail("malformed log record after write {}", header.previous.value);
+  if (!is_well_formed(header)) refuse(header, bytes);
   if (bytes.size() < header.size) return std::nullopt;
   const Record record{header, bytes.subspan(sizeof header, header.size - sizeof header)};
   if (header.kind == RecordKind::site && load<Site>(record.body.data()).bond > Bond::yielded)
@@ -69,7 +79,7 @@ std::optional<Record> take_intact_record(Bytes& bytes) {
   const std::optional<Record> record = take_record(bytes);
   if (!record || record->header.checksum == 0) return record;
   const RecordHeader& header = record->header;
-  if (header.checksum != checksum_of(header.kind, start.first(header.size)))
+  if (header.checksum != checksum_of(start.first(header.size)))
     fail("the log record after write {} was damaged in a node's memory", header.previous.value);
   return record;
 }
@@ -83,7 +93,7 @@ void expect_intact(Bytes records) {
 void seal(MutableBytes record) {
   auto header = load<RecordHeader>(record.data());
   require(header.size == record.size(), "a record is sealed whole");
-  header.checksum = checksum_of(header.kind, record);
+  header.checksum = checksum_of(record);
   store_at(record.data(), header);
 }
 

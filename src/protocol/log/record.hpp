@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "log/gate.hpp"
 #include "log/site.hpp"
 
 namespace tidecast::log {
@@ -17,6 +18,7 @@ enum class RecordKind : std::uint8_t {
   capacity = 4,  // Body: 8 bytes. Raises how full the writes after it may make every table.
   mark = 5,      // No body. Its header shows that the last writes before a pause were committed.
   site = 6,      // Body: a Site. Spans `count` numbers, all but the last discarded.
+  format = 7,    // Body: a Gate.
 };
 
 struct RecordHeader {
@@ -66,7 +68,8 @@ bool is_restore(const Record& record);
 // The book that a restore goes on from, if it is one and names it.
 ClusterId restored_book(const Record& record);
 
-// Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
+// Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed, and
+// throws LaterFormat if it is sound but of an unknown kind.
 std::optional<Record> take_record(Bytes& bytes);
 // The same, and throws if it has changed since it was sealed. Frames and files have checksums of their own,
 // so this is for a record that enters or leaves a node's memory.

@@ -16,6 +16,7 @@ class Directory {
   struct Entry {
     Report report;
     Instant heard;
+    Incarnation incarnation;  // That sent it.
     NodeId node = 0;
     bool is_ours = false;  // Without a primary, nodes that may yet choose another cluster are listed too.
     std::uint64_t lag_writes = 0;  // Behind this node, when the report arrived.

@@ -29,6 +29,9 @@ class Host {
   virtual bool is_backed_up() const { return false; }
   // What frames and catch-up connections say of this node from now on.
   virtual void set_affiliation(const frame::Affiliation& affiliation) = 0;
+  // The newest that this node's release runs, and the one that it may send and store from now on.
+  virtual Format newest_format() const { return kNewestFormat; }
+  virtual void set_format(Format /*format*/) {}
 
   // Voters only. These mean what they do in disk::Disk, and are answered by Peer::on_disk().
   virtual void write_log(Position end) = 0;

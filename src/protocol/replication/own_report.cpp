@@ -32,6 +32,7 @@ Report own_report(const Context& context, Instant now, Epoch epoch, table::Condi
   if (context.settings.is_voter() ? !log.unopened_restore() : is_whole)
     report.held = {held.epoch, held.sequence};
   if (context.settings.is_voter()) report.tenure = context.succession.own();
+  report.newest_format = context.host.newest_format();
   report.others_folder = context.succession.has_others_folder();
   return report;
 }

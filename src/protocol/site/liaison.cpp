@@ -108,7 +108,8 @@ std::optional<Answer> Liaison::answer(Instant now, const Question& question, Ins
                 .stranded = is_stranded_,
                 .reign = settings_.reign,
                 .drops = own.drops,
-                .may_be_strict = settings_.suit_a_strict_pair()};
+                .may_be_strict = settings_.suit_a_strict_pair(),
+                .format = end_.gate.format()};
 }
 
 std::optional<Cursor> Liaison::cursor() const {
@@ -160,6 +161,21 @@ void Liaison::check_partner(Instant now, const Order& order) const {
     fail("the copy has stopped: raise its capacity to {} bytes", heard_->needed_capacity);
   if (order.kind == Kind::switch_over && heard_->capacity > end_.capacity)
     fail("this site could not copy the other: first raise its capacity to {} bytes", heard_->capacity);
+  if (heard_->format < end_.gate.least_release())
+    fail("the copy has format {}: first run `tidecast upgrade finish` there", heard_->format);
+  if (order.kind == Kind::switch_over && heard_->format > end_.gate.format())
+    fail("the other site has format {}: first run `tidecast upgrade finish` here", heard_->format);
+}
+
+void Liaison::check_upgrade(Instant now, Format format) const {
+  if (!is_live(role()) || !end_.site.is_bound()) return;
+  const Answer* const answer = partners_answer();
+  if (!answer || !is_timely(now, *answer))
+    fail("the cluster is not ready for format {}: its partner does not answer", format);
+  if (answer->format < format) {
+    fail("the cluster is not ready for format {}: its partner has format {}, and must finish first", format,
+         answer->format);
+  }
 }
 
 std::optional<Sequence> Liaison::result(std::uint64_t order) const {

@@ -58,6 +58,9 @@ class Liaison {
 
   // The rest is for the primary.
 
+  // Throws an Error for the operator if a partner could not copy records of that format.
+  void check_upgrade(Instant now, Format format) const;
+
   // Until then it need call nothing, so a cluster with no second site pays for none of this.
   bool is_engaged() const { return end_.site || other_; }
   void on_progress(const Progress& progress);

@@ -1,4 +1,5 @@
 // What the primaries of two sites say to each other. Both messages are plain, and cross as their bytes.
+// A later release may add fields at their ends.
 #pragma once
 
 #include "log/durable.hpp"
@@ -41,6 +42,7 @@ struct Answer {
   std::uint64_t reign = 0;  // Of the primary that answers.
   std::uint64_t drops = 0;
   std::uint64_t may_be_strict = 0;  // By its timers.
+  std::uint64_t format = 0;         // That its cluster writes, and so can copy.
 };
 
 }  // namespace tidecast::site

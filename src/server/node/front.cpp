@@ -131,6 +131,20 @@ void Front::raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without)
   fail("UNKNOWN the new capacity was not acknowledged in time: ask again");
 }
 
+void Front::finish_upgrade(Format format, const std::set<NodeId>& without) {
+  const replication::Upgrade upgrade{format, without, Clock::now()};
+  mailbox_.ask([&] { expect_primary(peer_); });
+  const Instant limit = upgrade.asked + config_.timers.report_life() + config_.timers.sync_overdue;
+  for (; Clock::now() < limit; std::this_thread::sleep_for(5ms)) {
+    const bool is_done = mailbox_.ask([&] {
+      if (!peer_.is_primary()) fail("UNKNOWN the primary has changed: ask again");
+      return peer_.finish_upgrade(Clock::now(), upgrade);
+    });
+    if (is_done) return;
+  }
+  fail("UNKNOWN the new format was not acknowledged in time: ask again");
+}
+
 void Front::inquire(const std::shared_ptr<resp::Inquiry>& inquiry) {
   constexpr Duration kLongestInquiry = 500ms;  // The asker takes a longer silence for a cut link.
   if (site_link_) site_link_->on_question(inquiry->arrived, inquiry->question);

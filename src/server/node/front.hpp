@@ -35,6 +35,7 @@ class Front final : public resp::Backend {
   Doorbell& bell() override { return bell_; }
   const table::Table& table() override { return machine_.table(); }
   feed::Service& changes() override { return changes_; }
+  feed::RawReaders& raw_readers() override { return machine_.raw_readers(); }
   bool refresh(Instant asked) override;
   resp::Fields info() override;
   resp::Series series() override;
@@ -48,6 +49,7 @@ class Front final : public resp::Backend {
   Sequence order_site(const site::Order& order, const std::stop_token& stop) override;
   NodeId hand_over(std::optional<NodeId> to, bool may_relay) override;
   void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
+  void finish_upgrade(Format format, const std::set<NodeId>& without) override;
   bool retire_voters(std::bitset<kVoters> voters, std::optional<Tenures>& before) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_part(const Sink& sink, const std::stop_token& stop, const snapshot::Scan& scan) override;

@@ -82,6 +82,7 @@ std::optional<KeptTable> read_note(const config::Config& config) {
   const Head head = take<Head>(rest).value_or(Head{});
   Head expected = head_for(config, rest);
   const auto place = take<log::Kept>(rest);
+  if (place && place->end.gate.needed > kNewestFormat) return std::nullopt;
   if (place && head == expected) return KeptTable{*place, {rest.begin(), rest.end()}};
   if (config.node < kVoters) {
     if (head.owner != expected.owner) check_data(config);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "config/config.hpp"
+#include "feed/raw_readers.hpp"
 #include "link/network.hpp"
 #include "log/stamper.hpp"
 #include "node/disk_probe.hpp"
@@ -62,6 +63,7 @@ class Machine final : public replication::Host {
   Incarnation incarnation() const { return incarnation_; }
   const log::Ring& ring() const { return ring_; }
   snapshot::Feed& feed() { return feed_; }
+  feed::RawReaders& raw_readers() { return raw_readers_; }
   const disk::LogDuties& log_duties() const { return *log_duties_; }
   disk::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
   const disk::Disk* disk() const { return disk_ ? &*disk_ : nullptr; }
@@ -88,6 +90,7 @@ class Machine final : public replication::Host {
   void flush() override { network_.flush(); }
   bool is_backed_up() const override { return network_.is_backed_up(); }
   void set_affiliation(const frame::Affiliation& affiliation) override;
+  void set_format(Format format) override;
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
   void pause_log() override { disk_->pause(); }
@@ -160,6 +163,7 @@ class Machine final : public replication::Host {
   TableFile table_file_;
   std::jthread scrubbing_;
   snapshot::Feed feed_;
+  feed::RawReaders raw_readers_;
   std::shared_ptr<disk::LogDuties> log_duties_ = std::make_shared<disk::LogDuties>();
   std::optional<disk::Disk> disk_;
   std::optional<DiskProbe> disk_probe_;

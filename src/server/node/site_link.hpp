@@ -46,6 +46,7 @@ class SiteLink {
   std::deque<partner::Line> lines_;
   Instant asked_, asked_all_, heard_;
   std::optional<Epoch> copying_;  // The reign for which the copier works.
+  Format format_ = 0;             // And the cluster's format, which is all that it takes.
   Instant may_copy_;
   partner::Complaint bad_records_, stranger_;
   std::atomic<std::uint64_t> confirmed_{kUnpaired};

@@ -42,6 +42,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"current", report.serving},
           {"reason", std::string(reason)},
           {"joined", report.joined},
+          {"newest_format", report.newest_format},
           {"uptime_ms", report.uptime_ms},
           {"troubles", static_cast<std::uint64_t>(std::popcount(report.troubles))},
           {"trouble", describe_troubles(report.troubles)},
@@ -128,6 +129,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   sites = peer.site() ? std::optional(peer.site()->status(now)) : std::nullopt;
   membership = peer.warnings(now);
   capacity = peer.capacity();
+  format = peer.format();
   counters = peer.counters();
   rejections = machine.rejections();
   last_ignored = machine.last_ignored();
@@ -178,6 +180,7 @@ resp::Fields Vitals::info(NodeId own) const {
                {"era", std::to_string(era)},
                {"membership", fmt::format("{}", fmt::join(membership, " | "))},
                {"memory_capacity", capacity},
+               {"format", format},
                {"once_names", once_names},
                {"once_bytes", once_bytes},
                {"importing", std::uint64_t{is_importing}},
@@ -230,6 +233,8 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
     add(nodes.emplace_back(describe(node, entry.report, primary)),
         {{"heard_ms_ago", static_cast<std::uint64_t>((now - entry.heard) / 1ms)},
          {"version", fmt::format("{}", fmt::join(entry.report.release, "."))},
+         {"raw_reader", to_text(entry.report.raw_reader.address)},
+         {"raw_reader_format", entry.report.raw_reader.format},
          {"probe_us", entry.report.probe_us},
          {"lossy_from_a", lossy_sender(entry.report, 0)},
          {"lossy_from_b", lossy_sender(entry.report, 1)},

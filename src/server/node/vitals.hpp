@@ -30,6 +30,7 @@ struct Vitals {
   std::optional<site::Status> sites;  // On a primary.
   std::vector<std::string> membership;
   std::uint64_t capacity = 0;
+  Format format = 0;
   replication::Counters counters;
   frame::Rejections rejections;
   link::Sending sending;

@@ -56,8 +56,8 @@ Copier::Copier(const config::Config& config, Doorbell& news)
       thread_(start_thread("site-copier", settings_.cores.empty() ? config.background_cores : settings_.cores,
                            [this](const std::stop_token& stop) { work(stop); })) {}
 
-void Copier::restart(std::optional<Cursor> cursor, bool asks_capacity) {
-  job_.set(std::make_shared<const Job>(Job{jobs_ + 1, cursor, asks_capacity}));
+void Copier::restart(std::optional<Cursor> cursor, bool asks_capacity, Format format) {
+  job_.set(std::make_shared<const Job>(Job{jobs_ + 1, cursor, asks_capacity, format}));
   ++jobs_;
   bell_.ring();
 }
@@ -92,9 +92,12 @@ void Copier::fetch(Job& job, const std::stop_token& stop) {
   const client::Access access = access_of(settings_);
   client::Cluster cluster(settings_.partner, access, kConnectTimeout);
   if (job.asks_capacity) capacity_ = ask_capacity(cluster, settings_.partner, stop);
-  client::Feed feed(
-      cluster, to_string(job.cursor.value()),
-      {.raw = true, .in_flight = kInFlight, .most_patience = kConnectTimeout, .finds_voters = false});
+  client::Feed feed(cluster, to_string(job.cursor.value()),
+                    {.raw = true,
+                     .in_flight = kInFlight,
+                     .most_patience = kConnectTimeout,
+                     .finds_voters = false,
+                     .format = job.format});
   for (Instant served = Clock::now(); is_wanted(job, stop);) {
     const std::optional<Bytes> records = feed.next(Clock::now() + kTurn);
     if (!records) {

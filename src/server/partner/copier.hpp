@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/feed_format.hpp"
+#include "base/formats.hpp"
 #include "base/spsc_queue.hpp"
 #include "partner/access.hpp"
 #include "partner/complaint.hpp"
@@ -17,8 +18,9 @@ class Copier {
 
   // These three are for the node's thread.
 
-  // Drops all that it has fetched, and starts again after `cursor`, if there is one.
-  void restart(std::optional<Cursor> cursor, bool asks_capacity = false);
+  // Drops all that it has fetched, and starts again after `cursor`, if there is one. It takes no record of
+  // a later `format`.
+  void restart(std::optional<Cursor> cursor, bool asks_capacity = false, Format format = 0);
   // The other site's, from before the first of the fetched records, if it was asked for.
   std::uint64_t capacity() const { return capacity_; }
   // Whole records, in order. Valid until the next call of any of the three.
@@ -37,6 +39,7 @@ class Copier {
     std::uint64_t number = 0;
     std::optional<Cursor> cursor;
     bool asks_capacity = false;
+    Format format = 0;
   };
   struct Piece {
     std::uint64_t job = 0;

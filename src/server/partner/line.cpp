@@ -19,7 +19,7 @@ std::optional<site::Answer> parse_answer(const client::Reply& reply) {
   if (reply.is_error("NOTPRIMARY") || reply.is_error("TRYAGAIN")) return std::nullopt;
   if (reply.is_farewell()) throw client::ConnectionLost(std::string(reply.text));
   if (reply.is_error()) throw client::Rejected(std::string(reply.text));
-  if (reply.type != client::Reply::Type::bulk || reply.text.size() != sizeof(site::Answer))
+  if (reply.type != client::Reply::Type::bulk || reply.text.size() < sizeof(site::Answer))
     client::malformed();
   return load<site::Answer>(to_bytes(reply.text).data());
 }

@@ -9,6 +9,7 @@ constexpr std::size_t kMostReplyBytes = 512 * 1024;
 constexpr Duration kLongestWait = 60s;
 // Writes take up to this many times more bytes as RESP's arrays than packed.
 constexpr std::size_t kSpreading = 3;
+constexpr Format kUnsaidFormat = 7;  // In every release.
 
 decltype(feed::Request::start) parse_start(std::string_view word) {
   if (is(word, "NEXT")) return feed::Request::Next{};
@@ -29,6 +30,7 @@ struct Options {
   std::vector<std::string> prefixes;
   Duration wait{};
   bool imports = false, packed = false, raw = false;
+  std::optional<Format> format;
 };
 
 Options parse_options(Words words) {
@@ -50,6 +52,8 @@ Options parse_options(Words words) {
       options.packed = true;
     } else if (is(*word, "RAW")) {
       options.raw = true;
+    } else if (is(*word, "FORMAT")) {
+      options.format = to_number(argument("FORMAT"), "a format", 1, UINT8_MAX);
     } else {
       fail("ERR unknown option {}: CHANGES takes PREFIX before each prefix, WAIT ms, IMPORTS, PACKED and RAW",
            quote(*word));
@@ -57,6 +61,7 @@ Options parse_options(Words words) {
   }
   if (options.raw && (options.packed || options.imports || !options.prefixes.empty()))
     fail("ERR RAW gives whole records, so it takes no PREFIX, IMPORTS or PACKED");
+  if (options.format && !options.raw) fail("ERR only RAW takes a FORMAT");
   if (options.prefixes.empty()) options.prefixes.emplace_back();
   return options;
 }
@@ -135,8 +140,13 @@ bool Session::begin_changes(Words words) try {
     const bool goes_on = std::holds_alternative<feed::Request::Next>(start) && copying_user_ == writer_.user;
     if (!goes_on && !log_command(words)) return false;
     copying_user_ = writer_.user;
+    const Format format = options.format.value_or(kUnsaidFormat);
+    feed::RawReaders& readers = context_.services.backend.raw_readers();
+    if (!raw_reader_ || raw_reader_->format != format) raw_reader_ = readers.enter({format, peer_});
+    readers.expect_fit(*raw_reader_);
   } else {
     copying_user_.reset();
+    raw_reader_.reset();
     for (const std::string& prefix : options.prefixes) scope_.check_read_under(prefix);
     if (options.packed) require_raw("CHANGES PACKED");
   }
@@ -194,6 +204,7 @@ Wait Session::changes(Words words) {
     return Wait::progress;
   }
   try {
+    if (raw_reader_) context_.services.backend.raw_readers().expect_fit(*raw_reader_);
     if (gives_names) size += check_plain(writes, context_.names.layouts());
   } catch (const Error&) {
     consumer_.reset();  // So that no NEXT skips these writes.

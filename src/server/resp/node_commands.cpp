@@ -28,6 +28,13 @@ void use_redis_role(Fields& fields) {
   }
 }
 
+std::set<NodeId> nodes_left_out(Words words) {
+  std::set<NodeId> nodes;
+  for (const auto node : std::views::split(words.size() == 3 ? words[2] : std::string_view(), ','))
+    nodes.insert(to_number({node.begin(), node.end()}, "a node's number", 0, kMaxNodes - 1));
+  return nodes;
+}
+
 }  // namespace
 
 bool Session::has_fresh_state() {
@@ -115,12 +122,21 @@ Wait Session::hand_over(Words words) {
 
 Wait Session::capacity(Words words) {
   const std::uint64_t bytes = to_number(words[1], "a number of bytes", 1, table::Table::kMaxCapacity);
-  std::set<NodeId> without;
-  for (const auto node : std::views::split(words.size() == 3 ? words[2] : std::string_view(), ','))
-    without.insert(to_number({node.begin(), node.end()}, "a node's number", 0, kMaxNodes - 1));
+  const std::set<NodeId> without = nodes_left_out(words);
   return start_background(
       [&backend = context_.services.backend, bytes, without](const Sink&, const std::stop_token&) {
         backend.raise_capacity(bytes, without);
+        return std::nullopt;
+      });
+}
+
+Wait Session::upgrade(Words words) {
+  const auto format = static_cast<Format>(to_number(words[1], "a format", 1, UINT8_MAX));
+  const std::set<NodeId> without = nodes_left_out(words);
+  if (!without.empty() && *without.begin() < kVoters) fail("ERR an upgrade needs all five voters");
+  return start_background(
+      [&backend = context_.services.backend, format, without](const Sink&, const std::stop_token&) {
+        backend.finish_upgrade(format, without);
         return std::nullopt;
       });
 }

@@ -123,6 +123,7 @@ class Session {
   Wait hand_over(Words words);
   Wait retire(Words words);
   Wait capacity(Words words);
+  Wait upgrade(Words words);
   Wait snapshot(Words words);
   Wait changes(Words words);
   Wait discards(Words words);
@@ -225,6 +226,7 @@ class Session {
   std::size_t room_for_changes_ = 0;          // Both of the request that is to be offered again.
   bool spreads_changes_ = false;
   std::optional<std::string> copying_user_;  // Of the last CHANGES, if that was RAW.
+  feed::RawReaders::Place raw_reader_;       // Likewise.
   std::shared_ptr<Inquiry> inquiry_;         // Both likewise.
   std::optional<Instant> remote_wanted_;
   bool quitting_ = false;

@@ -48,7 +48,7 @@ Wait Session::site(Words words) {
 Wait Session::answer_site(std::string_view question) {
   if (!inquiry_) {
     if (!may_copy(role_)) fail("NOPERM SITE ASK needs the partner role");
-    if (question.size() != sizeof(site::Question)) fail("ERR that is no question of a site of this release");
+    if (question.size() < sizeof(site::Question)) fail("ERR that is no question of a site of this release");
     inquiry_ = std::make_shared<Inquiry>(load<site::Question>(to_bytes(question).data()),
                                          [&context = context_] { context.bring_news(); });
     context_.services.backend.inquire(inquiry_);

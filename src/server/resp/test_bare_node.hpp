@@ -34,6 +34,7 @@ class BareNode : public Backend {
   void send_last_known(const Sink& sink, const std::stop_token& stop) override { send_snapshot(sink, stop); }
   void send_snapshot(const Sink& /*sink*/, const std::stop_token& /*stop*/) override {}
   feed::Service& changes() override { return log_.service; }
+  feed::RawReaders& raw_readers() override { return raw_readers_; }
 
   WriteChannel writes;
 
@@ -41,6 +42,7 @@ class BareNode : public Backend {
   const table::Table& table_;
   Doorbell bell_;
   feed::TestLog log_;
+  feed::RawReaders raw_readers_;
 };
 
 }  // namespace tidecast::resp

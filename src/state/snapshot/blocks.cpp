@@ -47,11 +47,9 @@ void write_preamble(const Preamble& preamble, const Sink& sink) {
 Preamble read_preamble(const Source& source) {
   const auto stored = read_plain<StoredPreamble>(source);
   if (stored.magic != kMagic) fail("this is not a Tidecast snapshot");
-  if (stored.version == 0 || stored.version > kVersion) {
-    fail("the snapshot has format version {}, and this program reads up to version {}", stored.version,
-         kVersion);
-  }
-  if (stored.checksum != checksum_of(stored)) fail("the snapshot's preamble is damaged");
+  if (stored.version == 0 || stored.checksum != checksum_of(stored))
+    fail("the snapshot's preamble is damaged");
+  if (stored.version > kNewestFormat) throw LaterFormat("the snapshot", stored.version);
   return {stored.capacity, stored.version};
 }
 

@@ -11,6 +11,8 @@ namespace {
 
 void check(const Identity& identity, const std::string& file) {
   if (identity.magic != Identity::kMagic) throw std::runtime_error(file + " is not a Tidecast table");
+  constexpr std::uint64_t kFirstRolled = 7;  // No earlier release runs beside another.
+  if (identity.version != Identity::kVersion && identity.version >= kFirstRolled) throw OtherLayout(file);
   if (identity.version != Identity::kVersion)
     throw std::runtime_error(file + " is a table of format " + std::to_string(identity.version) +
                              ", and this reader knows only format " + std::to_string(Identity::kVersion));
@@ -30,7 +32,9 @@ Label MappedTable::read_label(const std::filesystem::path& file) {
     throw std::system_error(cause, std::generic_category(), "cannot open the table " + file.string());
   }
   Label label;
-  if (::pread(fd.get(), &label, sizeof label, 0) != sizeof label) label.identity.magic = {};
+  // Every layout's label begins with the magic and the version, whatever its size.
+  const ssize_t size = ::pread(fd.get(), &label, sizeof label, 0);
+  if (size != sizeof label && label.identity.version == Identity::kVersion) label.identity.magic = {};
   check(label.identity, file);
   return label;
 }

@@ -10,6 +10,11 @@
 
 namespace tidecast::table {
 
+// The node runs another release than this reader, as it may during an upgrade.
+struct OtherLayout : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // One run of a node's table, mapped for reading. Any thread may call what is const.
 class MappedTable {
  public:

@@ -118,6 +118,8 @@ struct Reader::State {
       if (reading.reason == kImporting) return;
       const Instant now = Clock::now();
       if (reading.refusal != Refusal::stale || !follow(now)) {
+        if (reading.refusal == Refusal::stale && source->meets_other_layout())
+          reading.reason = "other_format";
         const bool busy = reading.reason == table::Viewer::kBusy;
         if (busy && !waiting.busy_since) waiting.busy_since = now;
         const bool rides_out =

@@ -398,6 +398,23 @@ TEST_F(ReaderTest, ATableFromAnotherBootNeverServes) {
   expect_new_life_is_read(reader);
 }
 
+TEST_F(ReaderTest, SaysThatATableHasAnotherLayoutAndFollowsItsNodeBack) {
+  auto table = std::make_unique<Table>(file, kCapacity);
+  Reader earlier = Reader::open(file);
+  table.reset();
+  overwrite(offsetof(Identity, version), Identity::kVersion + 1);
+  std::filesystem::resize_file(writable(file), offsetof(Identity, slots));
+  Reader later = Reader::open(file);
+  later.set_patience({});
+  EXPECT_EQ(later.read({"k"}).reason, "other_format");
+  EXPECT_EQ(later.list("", 0).reason, "other_format");
+  earlier.set_patience(100ms);
+  EXPECT_EQ(earlier.read({"k"}).reason, "other_format");
+  std::filesystem::remove(file);
+  expect_new_life_is_read(later);
+  expect_new_life_is_read(earlier);
+}
+
 TEST_F(ReaderTest, TakesTheClockAndTheSizeFromTheNodeAndNotFromItsFile) {
   Table table(file, kCapacity);
   serve(table);

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/library_thread.hpp"
+#include "table/clock_identity.hpp"
 
 namespace tidecast::table {
 namespace {
@@ -53,10 +54,27 @@ Source::~Source() {
   thread_.reset();
 }
 
-std::shared_ptr<const MappedTable> Source::open() {
+Label Source::read_label() try {
   const Label label = MappedTable::read_label(file_);
+  meets_other_layout_ = false;
+  return label;
+} catch (const OtherLayout&) {
+  meets_other_layout_ = true;
+  throw;
+}
+
+std::shared_ptr<const MappedTable> Source::open() {
+  Label label;
   bool is_late = false;
-  std::shared_ptr<MappedTable> table = attach(label, MappedTable::kOpeningPatience, is_late);
+  std::shared_ptr<MappedTable> table;
+  try {
+    label = read_label();
+    table = attach(label, MappedTable::kOpeningPatience, is_late);
+  } catch (const OtherLayout&) {
+    label = {{.slots = View::kStripeSlots,
+              .size = round_up(heap_offset(View::kStripeSlots) + kTailBytes, kHugePageBytes),
+              .clock = clock_identity()}};
+  }
   const std::lock_guard lock(mapping);
   if (!table) table = live_table(label.run);
   if (!table) table = add(std::make_shared<MappedTable>(label, is_late));
@@ -130,7 +148,7 @@ void Source::watch() {
 void Source::look() try {
   if (newest_.load()->view().is_fresh(Clock::now())) return;
   bool is_late = false;
-  attach(MappedTable::read_label(file_), kPatience, is_late);
+  attach(read_label(), kPatience, is_late);
 } catch (const std::runtime_error&) {
   return;  // The old table's refusal stands until there is a good new one.
 }

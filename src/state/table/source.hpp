@@ -24,6 +24,8 @@ class Source {
   std::shared_ptr<const MappedTable> open();
   // Null unless it has a live table that is newer. It never waits.
   std::shared_ptr<const MappedTable> after(const MappedTable& table) const;
+  // At its last look. Then open() gives a table that has let go.
+  bool meets_other_layout() const { return meets_other_layout_.load(std::memory_order_relaxed); }
   // For a read that waits for the next table, now and then.
   void make_way();
 
@@ -34,6 +36,7 @@ class Source {
   std::shared_ptr<MappedTable> live_table(std::uint64_t run) const;
   std::shared_ptr<MappedTable> add(std::shared_ptr<MappedTable> table);
   std::shared_ptr<MappedTable> attach(const Label& label, Duration patience, bool& is_late);
+  Label read_label();
   void start();
   void watch();
   void look();
@@ -41,7 +44,7 @@ class Source {
   const std::filesystem::path file_;
   const bool may_move_;
   std::atomic<const MappedTable*> newest_ = nullptr;
-  std::atomic<bool> has_thread_ = false;
+  std::atomic<bool> has_thread_ = false, meets_other_layout_ = false;
   // Under one mutex for all sources.
   std::vector<std::shared_ptr<MappedTable>> tables_;  // Oldest first. So no read drops the last hold on one.
   GuardedFd stop_;
