@@ -9,7 +9,7 @@ sys.path.insert(0, str(HERE.parents[1] / "testing/cluster"))
 from harness import TIDECAST, Lab, comes_true, eventually, run  # noqa: E402
 
 
-def mebibytes_held(pid):
+def mebibytes_held(pid: int) -> int:
     spans = (line.split()[0].split("-") for line in open(f"/proc/{pid}/maps") if "memfd:" in line)
     return sum(int(end, 16) - int(start, 16) for start, end in spans) >> 20
 
@@ -26,6 +26,7 @@ try:
     lab.converge(eventually(lambda: lab.client().call("PUT", "k", "v")))
     words = ["taskset", "-c", f"{others},{own}", folder / "gateway", lab.node(5)["table"], str(own)]
     with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as gateway:
+        assert gateway.stdout
         print(gateway.stdout.readline() + gateway.stdout.readline(), end="")
         lab.run("stop", 5)
         comes_true(lambda: mebibytes_held(gateway.pid) == 0, 3)

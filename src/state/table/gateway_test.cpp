@@ -145,7 +145,7 @@ TEST_F(GatewayTest, ALockedProgramNeitherFaultsInTheTableNorCountsIt) {
   start_node(node, "old");
   constexpr std::uint64_t kMost = kCapacity / 1024 / 4;
   Child gateway([&](const Child::Pause& pause) {
-    if (::mlockall(MCL_FUTURE) != 0) ::_exit(kNotAllowed);
+    if (::geteuid() != 0 || ::mlockall(MCL_FUTURE) != 0) ::_exit(kNotAllowed);
     const std::uint64_t shared = kibibytes("RssShmem"), tables = kibibytes("VmPTE");
     Reader reader = Reader::open(file);
     reader.set_patience(60s);

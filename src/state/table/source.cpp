@@ -50,7 +50,7 @@ std::shared_ptr<Source> Source::of(const std::filesystem::path& file, bool is_no
 Source::~Source() {
   if (!thread_) return;
   thread_->request_stop();
-  ::shutdown(stop_.get(), SHUT_RDWR);
+  if (const int stop = stop_.get(); stop >= 0) ::shutdown(stop, SHUT_RDWR);
   thread_.reset();
 }
 
