@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 constexpr std::uint64_t kLeastCarriedBytes = 8 << 20;
+constexpr std::uint64_t kFitsInAScan = 64;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLeastHoldReported = 100ms;
 
@@ -180,14 +181,16 @@ void Checkpointer::run(const std::stop_token& stop) {
   }
 }
 
-// With little room the log is slowed through the whole scan, or it would stop dead for the rest of it.
 Pace Checkpointer::make_pace() {
-  const auto speed = cycle_.scope().is_urgent ? Pace::Speed::full : Pace::Speed::quiet;
-  const std::int64_t room = room_bytes();
-  if (room < 0) return {log_limit_, options_.checkpoint_after / 2, speed};
-  const std::uint64_t half = std::max<std::uint64_t>(room / 2, wal::kLeastSegmentBytes);
-  return {log_limit_, std::min(options_.checkpoint_after / 2, half), speed,
-          static_cast<double>(half) / static_cast<double>(std::max(half, state_bytes()))};
+  const std::uint64_t room = log_room_bytes().value_or(UINT64_MAX);
+  return {log_limit_, std::min(options_.checkpoint_after / 2, std::max(room / 2, wal::kLeastSegmentBytes)),
+          cycle_.scope().is_urgent ? Pace::Speed::full : Pace::Speed::quiet};
+}
+
+// With little room the log is spread over the whole scan, or it would stop dead for the rest of it.
+void Checkpointer::fit(Pace& pace) {
+  const std::uint64_t bytes = state_bytes();
+  pace.fit(log_room_bytes().value_or(UINT64_MAX), bytes - std::min(bytes, file_->stream_bytes()));
 }
 
 State Checkpointer::advance() {
@@ -283,8 +286,13 @@ bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const st
     on_own_file([&] { file_->append(bytes); });
     unfinished_bytes_ = file_->reserved_bytes();
   };
-  while (is_under_way_ && !stop.stop_requested()) {
+  for (std::uint64_t next_fit = 0; is_under_way_ && !stop.stop_requested();) {
     const std::uint64_t before = file_->stream_bytes();
+    if (before >= next_fit) {
+      fit(pace);
+      next_fit = before + state_bytes() / kFitsInAScan;
+    }
+    if (is_room_short_) pace.hurry();
     const Step step = snapshot.step(sink);
     has_scanned_ = snapshot.has_scanned();
     if (step == Step::done) return true;

@@ -103,6 +103,9 @@ class Checkpointer {
   // Asks the cycle, and does what it says unless that is a scan. Returns its state.
   CheckpointCycle::State advance();
   Pace make_pace();
+  void fit(Pace& pace);
+  // How far the log can grow beside the next checkpoint. Empty if that seems not to fit.
+  std::optional<std::uint64_t> log_room_bytes();
   // Calls `work` again while it is wal::Blocked, for as long as freeing may take, or until `stop`.
   void await_freeing(const std::function<void()>& work, const std::stop_token& stop = {});
   // The same without end, for a snapshot. Throws once `stop` is requested.

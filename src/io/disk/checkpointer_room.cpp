@@ -30,6 +30,14 @@ std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
   return room - static_cast<std::int64_t>(most - table);
 }
 
+// The segments before the last checkpoint's start are reused as soon as room is short.
+std::optional<std::uint64_t> Checkpointer::log_room_bytes() {
+  const auto log = catalog_.summary();
+  const std::uint64_t reusable = log.filled_bytes - std::min(log.filled_bytes, log.since_checkpoint);
+  const std::int64_t room = room_bytes() + static_cast<std::int64_t>(reusable);
+  return room < 0 ? std::nullopt : std::optional<std::uint64_t>(room);
+}
+
 void Checkpointer::hold_room() {
   const std::uint64_t wanted = totals_.table_bytes + kOverheadBytes;
   const std::uint64_t taken =

@@ -1,3 +1,4 @@
+#include "base/start_thread.hpp"
 #include "disk/pace.hpp"
 #include "disk/test_voter.hpp"
 
@@ -52,6 +53,27 @@ TEST_F(CheckpointerTest, ALogThatOutgrowsItsBoundIsReportedUntilItIsTrimmed) {
   ASSERT_TRUE(is_too_long());
   voter.acknowledge(log);
   voter.until([&] { return !is_too_long(); });
+}
+
+// At the quiet rate, this scan would take over five hours.
+TEST(Pace, AScanDoesNotRestWhileALogWithLittleRoomWaitsForIt) {
+  constexpr std::uint64_t kStep = 1ULL << 30, kSteps = 1000, kLead = 1000;
+  LogLimit limit(kLead);
+  Pace pace(limit, kLead, Pace::Speed::quiet);
+  pace.fit(kSteps * kStep / 2, kSteps * kStep);
+  const std::jthread log([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      limit.is_reached() ? std::this_thread::yield() : limit.set_logged(limit.logged() + (1 << 20));
+    }
+  });
+  std::stop_source late;
+  const std::jthread watch([&](const std::stop_token& stop) {
+    if (sleep_unless_stopped(60s, stop)) late.request_stop();
+  });
+  for (std::uint64_t step = 0; step < kSteps; ++step) pace.on_step(kStep, late.get_token());
+  EXPECT_FALSE(late.stop_requested());
+  EXPECT_GT(limit.logged(), kSteps * kStep / 4);
+  EXPECT_LT(limit.logged(), kSteps * kStep / 2);
 }
 
 TEST(Pace, LetsTheLogGoOnlyIfTheScanWaitsForLong) {

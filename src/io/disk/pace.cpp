@@ -2,30 +2,36 @@
 
 #include <thread>
 
-#include "wal/file.hpp"
+#include "wal/segment.hpp"
 
 namespace tidecast::disk {
 namespace {
 
 // Low, because the scan also keeps pace with the log, and syncs queue behind whatever it writes.
 constexpr double kQuietBytesPerSecond = 32e6;
+// The rest is for the lead, for spare segments, and for a table that grows.
+constexpr double kShareOfRoom = 0.75;
 constexpr Duration kNap = 500us;
 constexpr int kNapsWithLogHeld = 20;
 
 }  // namespace
 
-Pace::Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed, double share)
-    : log_limit_(log_limit), speed_(speed), share_(share), limit_(log_start_ + lead) {
+Pace::Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed)
+    : log_limit_(log_limit), lead_(lead), speed_(speed), limit_(log_limit.logged() + lead) {
   log_limit_.set_limit(limit_);
+}
+
+void Pace::fit(std::uint64_t room, std::uint64_t unscanned) {
+  const double spent = kShareOfRoom * static_cast<double>(std::max(room, wal::kLeastSegmentBytes));
+  share_ = spent / std::max(spent, static_cast<double>(unscanned));
 }
 
 void Pace::on_step(std::uint64_t written, const std::stop_token& stop) {
   // A step over an empty stretch of the table writes nothing.
-  const std::uint64_t work = std::max(written, wal::kBlock);
-  done_ += work;
+  const auto work = static_cast<double>(std::max(written, wal::kBlock));
   waits_ = 0;
-  log_limit_.set_limit(limit_ += static_cast<std::uint64_t>(share_ * static_cast<double>(work)));
-  while (speed_ == Speed::quiet && done_ > allowed() && !stop.stop_requested())
+  log_limit_.set_limit(limit_ += static_cast<std::uint64_t>(share_ * work));
+  while (speed_ == Speed::quiet && is_scan_ahead() && !stop.stop_requested())
     std::this_thread::sleep_for(1ms);
 }
 
@@ -43,10 +49,10 @@ void Pace::wait_for_feed() {
   std::this_thread::sleep_for(kNap);
 }
 
-std::uint64_t Pace::allowed() const {
-  const std::chrono::duration<double> elapsed = Clock::now() - start_;
-  return static_cast<std::uint64_t>(elapsed.count() * kQuietBytesPerSecond) + log_limit_.logged() -
-         log_start_;
+bool Pace::is_scan_ahead() const {
+  const auto quiet =
+      static_cast<std::uint64_t>(share_ * to_seconds(Clock::now() - start_) * kQuietBytesPerSecond);
+  return limit_ > log_limit_.logged() + lead_ + quiet;
 }
 
 }  // namespace tidecast::disk

@@ -6,17 +6,24 @@
 
 namespace tidecast::disk {
 
-// Ties one checkpoint and the log to each other. The scan is slowed to a quiet rate plus the log's, which
-// leaves the disk to the log. The log is held to `lead` bytes more than a `share` of what the scan has done,
-// so it grows by a bounded amount, and yet keeps moving for as long as the scan does.
+// Ties one checkpoint and the log to each other. The log may grow by `lead` bytes, and by a share of what the
+// scan writes. So it grows by a bounded amount, and yet keeps moving for as long as the scan does. The scan
+// goes at a quiet rate plus what the log needs, which leaves the disk to the log.
+//
+// Invariant: the scan rests only while the log has all its lead, so the two never wait for each other.
 class Pace {
  public:
   enum class Speed { quiet, full };
-  Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed, double share = 1);
+  Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed);
   Pace(const Pace&) = delete;
   Pace& operator=(const Pace&) = delete;
   ~Pace() { log_limit_.release(); }
 
+  // The log has `room` bytes to last it while the scan writes `unscanned` more. Until then its share is
+  // whole.
+  void fit(std::uint64_t room, std::uint64_t unscanned);
+  // The scan rests no more.
+  void hurry() { speed_ = Speed::full; }
   // After each step of the scan. Sleeps if that is ahead.
   void on_step(std::uint64_t written, const std::stop_token& stop);
   // Sleeps briefly with the log let go: the table's thread and the other voters may be waiting for it.
@@ -25,15 +32,14 @@ class Pace {
   void wait_for_feed();
 
  private:
-  std::uint64_t allowed() const;
+  bool is_scan_ahead() const;
 
   LogLimit& log_limit_;
-  const Speed speed_;
-  const double share_;
-  const std::uint64_t log_start_ = log_limit_.logged();
+  const std::uint64_t lead_;
   const Instant start_ = Clock::now();
+  Speed speed_;
+  double share_ = 1;
   std::uint64_t limit_;
-  std::uint64_t done_ = 0;
   int waits_ = 0;  // Since the last step.
 };
 
