@@ -59,6 +59,9 @@ def main() -> None:
                 print(name, json.dumps(report), file=file)
         print(f"{name}: {'held' if holds(report) else 'missed'} refusing={refusing_share(report):.3%}",
               summary.describe(report), flush=True)
+        for goal in report["goals"]:
+            if goal.startswith("missed: "):
+                print("   ", goal, flush=True)
         return report
 
     most = options.ceiling or max(run(options.flood, min(options.seconds, FLOOD_SECONDS))["writes_per_s"], 1)

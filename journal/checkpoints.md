@@ -135,3 +135,8 @@ At a steady 400 MB/s, within the disk's burst, the two are alike: the slowest 1%
 I take that for the same throttle, since it did not return in the three runs within the burst, but I did not prove it.
 
 On a disk that is the limit, only fewer checkpoints help. A larger `storage.checkpoint_after` gives that, for more room and a longer start.
+
+## What a write costs the disk
+
+Under a lasting load one scan follows another, so the disk takes each byte of log twice. A `trading` write is 198 bytes in a flood, which makes 1.2 GB/s at 3 million a second.
+The folder then holds two checkpoints and the log of two scans, or four tables. On a smaller disk the scan must outrun the log, and [it did not](bugs/K1700-scan-and-log-wait-for-each-other.md).

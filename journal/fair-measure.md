@@ -104,5 +104,58 @@ That machine's disk [slows to 550 MB/s](checkpoints.md), which explained the 1.2
 **We expected a tmpfs to take checkpoints out of the measure, and it did not.** Floods of 10 s carried 1.43, 0.68 and 0.46 million writes a second, and a log waited for a checkpoint for 40, 75 and 86% of them. Commit `b41821c` carried 1.31, 0.33 and 0.46 on the same layout.
 All are below the 1.91 of the real disk, whose flood waited for 5%. [Every stage](where-the-time-goes.md#on-the-way-to-090) of the new code was at most 60% busy.
 
-The cause was not traced. The report does not say which voter waited, so it may be a stand-in with its smaller disk. The flood may also begin while the load's own checkpoint still runs, and the machine's memory was nearly full.
-With no checkpoint on the primary, no voter reported a wait, and [the floods carried 1.5 to 2.5 million](where-the-time-goes.md#on-the-way-to-090). So it is probably the primary that waits. One more suspect is that 45 GB is less than the four tables that a folder may take, and a voter with little room slows its log through the whole scan. No rate has yet held for a minute in this group, and the sixth sequencer core, which a closer needs, has not been tried.
+The cause was [K1700](bugs/K1700-scan-and-log-wait-for-each-other.md): on a disk of under five or six tables, the scan and the log waited for each other. Our other suspects were a stand-in's small disk, the load's own checkpoint, and a full memory.
+
+## A minute with checkpoints
+
+These are single runs on three EPYC machines, with K1700 fixed, and no answer was wrong. A cell gives ns a write, and the busy share in %.
+
+**The lab's switch** stops being the limit once each standby has a thread of it. That core came from the reader. These are floods of 10 s on 3 million keys, on a quiet host, with four to six checkpoints each.
+
+| Layout | Million writes/s | First sequencer | Node | Four client threads | Stand-in | Switch |
+|---|---|---|---|---|---|---|
+| Three threads of the switch for the voters | 2.42 | 372 (90) | 334 (81) | 1,238 (75) | 298 (72) | **397 (96)** |
+| Four threads | 2.71 | **365 (99)** | 354 (96) | 1,146 (78) | 309 (84) | 295 (80) |
+| The same again, under a profiler | 3.02 | **312 (94)** | 306 (93) | 1,085 (82) | 297 (90) | 262 (79) |
+| Four, and the stand-ins' folders in the tmpfs, with no loop devices | 2.93 | **339 (99)** | 303 (89) | 1,159 (85) | 301 (88) | 280 (82) |
+| Four, and a closer in place of the replica's third applier | 2.97 | 282 (84) | 284 (84) | 1,086 (80) | 257 (76) | 239 (71) |
+
+One layout gave 2.71 and 3.02, so only the first step is larger than the noise. The tmpfs was kept because it frees the 0.4 cores of the loop devices' workers.
+**The closer took a sixth off the first sequencer,** but the machine has no core for it. With two appliers the replica fell 1.4 s behind, and refused 32% of reads.
+
+The first sequencer's profile has 22% in evaluating, 11% in routing and findings, and 10% in the checksums that a closer takes. The node thread's is flat: copying has 9%, fetching decided batches 6%, and nothing else over 5%.
+
+[Three switches](../experiments/deeper-batches.patch) then ran for 8 s each on a host that withheld up to 1.8%. That was too noisy to choose by, so none was taken.
+
+| Sequencers, appliers | Variant | Million writes/s | First sequencer | Node |
+|---|---|---|---|---|
+| 6, 2 | None | 2.62 | 359 (94) | 345 (90) |
+| 6, 2 | 32 batches may wait for the sequencer, not 16 | 2.29 | 378 (86) | 366 (84) |
+| 6, 3 | That, with the sealer's core given to the replica | 2.72 | 348 (95) | 363 (98) |
+| 5, 3 | 32 batches | 2.56 | 376 (96) | 370 (95) |
+| 5, 3 | 32 batches, and a closer in place of a shard | 2.94 | 336 (99) | 313 (92) |
+| 5, 3 | 32 batches, of 16 KiB in place of 8 | 2.75 | 360 (99) | 324 (89) |
+| 6, 2 | 48 batches of 16 KiB | 3.20 | 305 (98) | 264 (84) |
+
+Larger batches and a closer among five are the ones to time again. The replica refused 1.7 to 31% of reads in these floods.
+
+**The long runs** had a quiet host, five sequencers in `one-primary`, and two to four checkpoints each.
+
+| Group, keys, seconds | Offered, answered | Refused, % | First sequencer | Node | Client threads | Busiest applier | Waited for a checkpoint, % |
+|---|---|---|---|---|---|---|---|
+| `one-primary`, 30 million, 45 | 8, 2.61 | 2.6 | 353 (92) | 324 (84) | 1,187 (77) | 237 (62) | 7, on 45 GB |
+| The same, 60 | 2.5, 2.01 | 1.1 | 366 (74) | 379 (76) | 1,206 (60) | 248 (50) | 0, on 64 GB for all five |
+| The same, 60 | 2.2, 2.20 | 0.078 | 396 (87) | 389 (86) | 1,569 (86) | 247 (54) | 0 |
+| `one-replica`, 30 million, 60 | 1.3, 1.30 | 0.147 | 635 (83) | 630 (82) | 2,495 (81) | 502 (65) | 0 |
+| `receivers`, 1 million, 60 | 0.4, 0.40 | 0.006 | 782 (31) | 1,576 (63) | 3,595 (72) | | 0 |
+
+**The search called all of them missed.** It did not yet print why, and now does.
+
+- At 2.2 million, both shares of refusals were within bounds, so it was probably the rate of reads. The reader shares a log's core, and waited for it 43% of the time. On the observer's core it did worse, with half of its reads.
+- At 2.5 million, the clients' windows were full for 66% of the run, and a write cost the log 252 ns against 150. It was that machine's first run, and a virtual machine's memory is slow when first touched. That cause was not proven.
+- The 7% fell in scans that had to outrun the log, on two background cores that also scrub two large tables. Those were idle for only 17% of the whole run.
+- In `receivers` the reader shared a core with the background threads of 66 nodes, and made 80,000 reads a second. It now has its own, which was not timed. A flood carried 0.65 million, with the primary half idle, since the crowd's cores were full.
+
+**The roofline of this measure is about 3 million.** At that rate the primary keeps 12 cores busy, the stand-ins and the switch 9, the replica 4, the load 3, and five logs, the checkpoint and the scrubs over 3. The primary's own three serial stages allow 3.2 to 3.5 million with a closer. Showing that needs a larger machine, or cheaper stand-ins.
+
+A replica that restarts among stand-ins can wait for ever, as [once happened](shared-exports.md). It asks for a snapshot, no stand-in gives one, and the primary gives one only to a voter. Real standbys would.

@@ -79,3 +79,26 @@ So the floor, with this table and the cipher, is 70 to 80% of today's time. A [s
 the clock's share of their profiles on family 26. A busy turn has 25 to 45 writes, so no clock reading, header check or `Machine::publish` was worth removing by itself.
 
 A turn that only prepares does not count as busy. So fetching entries early lowers a plain replica's figure in `stages` from 312 to 263 ns, though it only moves that work. Saturated, it carried 261 MB/s against 265.
+
+## At 500,000 writes a second
+
+The goal for 0.9.0 is 90 / 200 µs with 8 replicas. **It is missed.** These are single runs of 3 s of `trading` on a quiet EPYC, at `1c94914`, as p50 / p99 in µs.
+
+| The load | `send_to_serve` | `sequence_to_serve` | `apply_to_serve` | A turn of the load, a client thread and the primary |
+|---|---|---|---|---|
+| Four writers, eight connections | 111 / 225 | 70 / 150 | 15 / 55 | 16, 14, 6 |
+| Two writers | 112 / 227 | 68 / 150 | 14 / 53 | 35, 11, 6 |
+| One writer | 143 / 287 | 59 / 141 | 13 / 54 | 100, 14, 5 |
+| One writer, one connection | 133 / 254 | 54 / 126 | 12 / 48 | 10, 42, 4 |
+
+So about 41 µs pass before a write is numbered, 55 until it is committed, and 15 after that. The first part is the turns of the load and of a client thread, each of which makes TCP calls for one or two writes. Only a path without TCP would remove much of it.
+
+On a noisy host, two runs of 1.5 s each gave these medians. None is clearly a gain, so nothing was changed.
+
+| Variant | `send_to_serve` p50 |
+|---|---|
+| None | 145, 141 |
+| Client threads poll [without yielding](../experiments/deeper-batches.patch) | 145, 129 |
+| `frame_gap` of 4 µs, and of 20 | 127, 127; 141, 135 |
+| Two sequencers, with a sealer and a sender | 197, 162 |
+| No sequencer thread | 442, 532 |

@@ -34,7 +34,7 @@ These are milliseconds on three busy cores of a Xeon, with no writes. About 35 m
 
 Before, four fifths of those 100 mirrors had spilled onto the voters. Now the replica gave them all. Among stand-ins, the old code's spilled mirrors came out empty and failed the check, so that cell has no figure.
 
-The first run of `benchmarks/feed.py starts` on 32 cores gave no figure. It restarted the replica to change its patterns, and was still waiting for that when its 190 s ended, with the old code too. Its standbys are stand-ins, which have no table to send, and we did not trace it further.
+The first run of `benchmarks/feed.py starts` on 32 cores gave no figure. It restarted the replica to change its patterns, and was still waiting for that when its 190 s ended, with the old code too. Its standbys are stand-ins, which have no table to send, which [was the cause](fair-measure.md#a-minute-with-checkpoints).
 It now asks one replica for the same keys by a prefix that its pattern covers, and by one that it does not. That form ran once on an idle 32-core EPYC (`83cdf85`), beside 100,000 writes a second. These are milliseconds with 3 million keys.
 
 | What starts | No group | A group |

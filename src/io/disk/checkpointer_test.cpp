@@ -55,25 +55,44 @@ TEST_F(CheckpointerTest, ALogThatOutgrowsItsBoundIsReportedUntilItIsTrimmed) {
   voter.until([&] { return !is_too_long(); });
 }
 
-// At the quiet rate, this scan would take over five hours.
-TEST(Pace, AScanDoesNotRestWhileALogWithLittleRoomWaitsForIt) {
-  constexpr std::uint64_t kStep = 1ULL << 30, kSteps = 1000, kLead = 1000;
-  LogLimit limit(kLead);
-  Pace pace(limit, kLead, Pace::Speed::quiet);
-  pace.fit(kSteps * kStep / 2, kSteps * kStep);
-  const std::jthread log([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      limit.is_reached() ? std::this_thread::yield() : limit.set_logged(limit.logged() + (1 << 20));
-    }
-  });
+// A rest that was not due would last for minutes or hours, so it is ended.
+class Resting : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kLead = 1000, kHugeStep = 1ULL << 30, kSteps = 1000;
+
+  ~Resting() override { EXPECT_FALSE(late.stop_requested()); }
+  void step(std::uint64_t bytes) { pace.on_step(bytes, late.get_token()); }
+
+  LogLimit limit{kLead};
+  Pace pace{limit, kLead, Pace::Speed::quiet};
   std::stop_source late;
-  const std::jthread watch([&](const std::stop_token& stop) {
+  const std::jthread watch{[this](const std::stop_token& stop) {
     if (sleep_unless_stopped(60s, stop)) late.request_stop();
+  }};
+};
+
+TEST_F(Resting, AScanDoesNotRestWhileALogWithLittleRoomWaitsForIt) {
+  pace.fit(kSteps * kHugeStep / 2, kSteps * kHugeStep);
+  const std::jthread log([&](const std::stop_token& stop) {
+    while (!stop.stop_requested())
+      limit.is_reached() ? std::this_thread::yield() : limit.set_logged(limit.logged() + (1 << 20));
   });
-  for (std::uint64_t step = 0; step < kSteps; ++step) pace.on_step(kStep, late.get_token());
-  EXPECT_FALSE(late.stop_requested());
-  EXPECT_GT(limit.logged(), kSteps * kStep / 4);
-  EXPECT_LT(limit.logged(), kSteps * kStep / 2);
+  for (std::uint64_t steps = 0; steps < kSteps; ++steps) step(kHugeStep);
+  EXPECT_GT(limit.logged(), kSteps * kHugeStep / 4);
+  EXPECT_LT(limit.logged(), kSteps * kHugeStep / 2);
+}
+
+TEST_F(Resting, AScanKeepsItsQuietRateWhenTheRoomShrinks) {
+  const Instant start = Clock::now();
+  step(3'200'000);
+  EXPECT_GT(Clock::now() - start, 50ms);
+  pace.fit(0, kSteps * kHugeStep);
+  step(100'000);
+}
+
+TEST_F(Resting, AScanThatIsHurriedDoesNotRest) {
+  pace.hurry();
+  step(kSteps * kHugeStep);
 }
 
 TEST(Pace, LetsTheLogGoOnlyIfTheScanWaitsForLong) {

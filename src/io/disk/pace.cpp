@@ -1,6 +1,7 @@
 #include "disk/pace.hpp"
 
 #include <thread>
+#include <utility>
 
 #include "wal/segment.hpp"
 
@@ -49,10 +50,10 @@ void Pace::wait_for_feed() {
   std::this_thread::sleep_for(kNap);
 }
 
-bool Pace::is_scan_ahead() const {
-  const auto quiet =
-      static_cast<std::uint64_t>(share_ * to_seconds(Clock::now() - start_) * kQuietBytesPerSecond);
-  return limit_ > log_limit_.logged() + lead_ + quiet;
+bool Pace::is_scan_ahead() {
+  const Instant now = Clock::now();
+  quiet_ += share_ * kQuietBytesPerSecond * to_seconds(now - std::exchange(counted_, now));
+  return limit_ > log_limit_.logged() + lead_ + static_cast<std::uint64_t>(quiet_);
 }
 
 }  // namespace tidecast::disk

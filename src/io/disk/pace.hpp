@@ -32,14 +32,15 @@ class Pace {
   void wait_for_feed();
 
  private:
-  bool is_scan_ahead() const;
+  bool is_scan_ahead();
 
   LogLimit& log_limit_;
   const std::uint64_t lead_;
-  const Instant start_ = Clock::now();
   Speed speed_;
   double share_ = 1;
   std::uint64_t limit_;
+  double quiet_ = 0;  // What a scan at the quiet rate would have added to the limit, by `counted_`.
+  Instant counted_ = Clock::now();
   int waits_ = 0;  // Since the last step.
 };
 
