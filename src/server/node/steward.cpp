@@ -88,7 +88,10 @@ void Steward::tick() {
   if (ward_ && std::exchange(wants_reload_, false)) ward_->reload();
   if (ward_) watch(*ward_);
   if (should_stop_) stopping_ += kTick;
-  if (should_stop_ && !has_started_ && (start_grace_ -= kTick) > Duration{}) prolong_stop();
+  if (should_stop_ && !has_started_ && start_grace_ > Duration{}) {
+    start_grace_ -= kTick;
+    prolong_stop();
+  }
   if (is_prolonged_.exchange(false)) {
     stopping_ = {};
     sd_notifyf(0, "EXTEND_TIMEOUT_USEC=%ld", 2 * stop_limit_ / 1us);
