@@ -14,6 +14,7 @@ int main(int argc, char** argv) try {
     fail("only `tidecast lab up --stand-ins` starts this program");
   config::Config config = config::load(argv[3]);
   stand_in::claimed_memory = std::exchange(config.memory, lab::stand_in_memory(config.memory));
+  config.memory_ceiling = 0;
   node::serve(config);
 } catch (const std::exception& error) {
   tidecast::say("tidecast-stand-in: {}\n", error.what());

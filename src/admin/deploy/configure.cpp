@@ -16,6 +16,7 @@
 #include "base/random.hpp"
 #include "base/say.hpp"
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "config/config.hpp"
 #include "config/section.hpp"
 #include "deploy/authority.hpp"
@@ -25,6 +26,7 @@
 #include "resp/passwords.hpp"
 #include "resp/stamp.hpp"
 #include "resp/stop_locks.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::deploy {
 namespace {
@@ -185,6 +187,25 @@ struct Common {
   toml::table of_voters, of_all;
 };
 
+fs::path folder_of(const fs::path& site, NodeId node) { return site / fmt::format("node-{}", node); }
+
+// Zero unless it is a size. Loading the settings says what is wrong with it.
+std::uint64_t size_in(const toml::table& settings, std::string_view key) try {
+  const auto setting = settings[key];
+  return setting.is_string() ? parse_size(setting.ref<std::string>()) : setting.value_or<std::uint64_t>(0);
+} catch (const Error&) {
+  return 0;
+}
+
+// Another ceiling costs a node its kept table, so the earlier one stays while `memory` grows under it.
+void add_ceiling(toml::table& settings, const fs::path& earlier_file) {
+  const toml::table earlier = fs::exists(earlier_file) ? config::parse_file(earlier_file) : toml::table{};
+  const std::uint64_t memory = size_in(settings, "memory"), ceiling = size_in(earlier, "memory_ceiling");
+  const bool stays = size_in(earlier, "memory") <= memory && memory <= ceiling;
+  const std::uint64_t twice = 2 * std::min(memory, table::Table::kMaxCapacity / 2);
+  settings.insert("memory_ceiling", std::to_string(stays ? ceiling : twice));
+}
+
 toml::table settings_of(const Host& host, const Options& options, const Common& common) {
   if (host.interface.empty() && options.interface.empty())
     fail("give --interface, or name the interface of {} after its address", host.name);
@@ -203,12 +224,11 @@ toml::table settings_of(const Host& host, const Options& options, const Common& 
   lay_over(settings, common.of_all);
   if (const fs::path own = own_settings_of(options.folder, host.node); fs::exists(own))
     lay_over(settings, read_overrides(own));
+  add_ceiling(settings, folder_of(options.folder, host.node) / "node.toml");
   settings.insert_or_assign("node", host.node);
   settings.insert_or_assign("interface", host.interface.empty() ? options.interface : host.interface);
   return settings;
 }
-
-fs::path folder_of(const fs::path& site, NodeId node) { return site / fmt::format("node-{}", node); }
 
 // The nodes' settings are the record of which host has which number.
 std::map<NodeId, Address> numbered_addresses(const fs::path& site) {

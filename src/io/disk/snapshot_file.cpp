@@ -79,9 +79,9 @@ SnapshotFile::SnapshotFile(const fs::path& path) : path_(path), ahead_(snapshot_
     }
   };
   const snapshot::Preamble preamble = blaming_file([&] { return snapshot::read_preamble(source_); });
-  capacity_ = preamble.capacity;
   do_checksums_prove_it_ = legacy::checksums_prove_the_state(preamble.version);
   has_trailer_ = read_magic(path) == kBackupMagic && legacy::backup_has_trailer(preamble.version);
+  capacity_ = std::max(preamble.capacity, label_.end.capacity);  // The table may have grown meanwhile.
 }
 
 log::Point SnapshotFile::load_with(wal::Catalog* log, const auto& load) {

@@ -154,8 +154,9 @@ void check(const config::Config& config) {
   const std::optional<table::Identity> in_use = table::check_path(config.table, config.table_group);
   expect_memory(config);
   const std::optional<HeldPorts::Running> running = HeldPorts(config).running();
-  // A node that is still starting shows only its table, whose slots follow its memory.
-  const std::uint64_t slots = table::Storage::identity_for(table::Table::limit(config.memory)).slots;
+  // A node that is still starting shows only its table, whose slots follow its ceiling.
+  const std::uint64_t slots =
+      table::Storage::identity_for(table::Table::limit(config.table_size().ceiling)).slots;
   const bool shrinks = running
                            ? config.memory < running->memory
                            : in_use && in_use->version == table::Identity::kVersion && slots < in_use->slots;

@@ -1,6 +1,6 @@
 #include "node/control_group.hpp"
 
-#include <filesystem>
+#include <array>
 #include <fstream>
 
 namespace tidecast::node {
@@ -8,35 +8,49 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A container may have its own group mounted as the root, and none of the folders that lead to it.
-std::uint64_t least_on_the_way(fs::path folder, const fs::path& group, const char* file) {
-  std::uint64_t least = UINT64_MAX;
-  const auto read = [&] {
-    if (std::uint64_t limit = 0; std::ifstream(folder / file) >> limit) least = std::min(least, limit);
-  };
-  read();
-  for (const fs::path& name : group.relative_path()) {
-    folder /= name;
-    read();
-  }
-  return least;
+// The names in one version of control groups.
+struct Version {
+  const char *mount, *limit, *usage;
+  std::array<const char*, 2> cached;
+};
+constexpr Version kFirst{"sys/fs/cgroup/memory",
+                         "memory.limit_in_bytes",
+                         "memory.usage_in_bytes",
+                         {"total_active_file", "total_inactive_file"}};
+constexpr Version kSecond{"sys/fs/cgroup", "memory.max", "memory.current", {"active_file", "inactive_file"}};
+
+void lower_to(const fs::path& group, const Version& version, GroupLimits& limits) {
+  limits.swap = std::min(limits.swap, number_in(group / "memory.swap.max").value_or(UINT64_MAX));
+  const std::optional<std::uint64_t> limit = number_in(group / version.limit);
+  if (!limit) return;
+  std::uint64_t used = number_in(group / version.usage).value_or(0);
+  for (const char* label : version.cached)
+    used -= std::min(used, number_in(group / "memory.stat", label).value_or(0));
+  limits.memory = std::min(limits.memory, *limit);
+  limits.free = std::min(limits.free, *limit - std::min(*limit, used));
 }
 
 }  // namespace
 
-GroupLimits GroupLimits::of_this_process() {
+std::optional<std::uint64_t> number_in(const fs::path& file, std::string_view label) {
+  std::ifstream words(file);
+  for (std::string word; !label.empty() && words >> word && word != label;) continue;
+  std::uint64_t number = 0;
+  return words >> number ? std::optional(number) : std::nullopt;
+}
+
+GroupLimits GroupLimits::of_this_process(const fs::path& root) {
   GroupLimits limits;
-  std::ifstream groups("/proc/self/cgroup");
+  std::ifstream groups(root / "proc/self/cgroup");
   for (std::string number, controllers, group; std::getline(groups, number, ':') &&
                                                std::getline(groups, controllers, ':') &&
                                                std::getline(groups, group);) {
-    if (controllers.empty()) {
-      limits.memory = std::min(limits.memory, least_on_the_way("/sys/fs/cgroup", group, "memory.max"));
-      limits.swap = least_on_the_way("/sys/fs/cgroup", group, "memory.swap.max");
-    } else if (controllers == "memory") {  // Version 1.
-      limits.memory =
-          std::min(limits.memory, least_on_the_way("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
-    }
+    if (!controllers.empty() && controllers != "memory") continue;
+    const Version& version = controllers.empty() ? kSecond : kFirst;
+    // A container may have its own group mounted as the root, and none of the folders that lead to it.
+    fs::path folder = root / version.mount;
+    lower_to(folder, version, limits);
+    for (const fs::path& name : fs::path(group).relative_path()) lower_to(folder /= name, version, limits);
   }
   return limits;
 }

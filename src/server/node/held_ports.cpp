@@ -26,8 +26,12 @@ Range range_of(off_t base, const Address& address) {
   return {base + start, address.is_wildcard() ? off_t{1} << 32 : 1};
 }
 
-bool set_mark(const Fd& file, Range range) {
-  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
+off_t settings_of(const config::Config& config, std::uint64_t memory) {
+  return static_cast<off_t>(2 * memory + (config.link == link::Type::xdp));
+}
+
+bool set_mark(const Fd& file, Range range, short type = F_RDLCK) {
+  struct flock lock{.l_type = type, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
   return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
@@ -53,12 +57,20 @@ void HeldPorts::mark(const config::Config& config, const Address& clients) const
   const auto catchup = [](const Address& named) { return named ? named : Address{.port = kCatchupPort}; };
   const std::array addresses{clients, config.metrics.listen, catchup(config.catchup.listen),
                              config.interface_b.empty() ? Address{} : catchup(config.catchup.listen_b)};
-  const auto settings = static_cast<off_t>(2 * config.memory + (config.link == link::Type::xdp));
+  const auto settings = settings_of(config, config.memory);
   for (const Fd& file : files_) {
     const auto mark_port = [&](const Address& address) {
       return !address || set_mark(file, range_of(base_, address));
     };
     if (std::ranges::all_of(addresses, mark_port)) set_mark(file, {base_ + kSettings + settings});
+  }
+}
+
+void HeldPorts::mark_memory(const config::Config& config, std::uint64_t memory) const {
+  const off_t settings = settings_of(config, memory);
+  for (const Fd& file : files_) {
+    if (set_mark(file, {base_ + kSettings + settings}))
+      set_mark(file, {base_ + kSettings, settings}, F_UNLCK);
   }
 }
 

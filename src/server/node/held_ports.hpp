@@ -13,6 +13,8 @@ class HeldPorts {
 
   // For the node, once it has its table. The marks last as long as this object.
   void mark(const config::Config& config, const Address& clients) const;
+  // Any thread. The node's table has grown to this.
+  void mark_memory(const config::Config& config, std::uint64_t memory) const;
 
   // Some of the running node's settings.
   struct Running {

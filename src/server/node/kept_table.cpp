@@ -20,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The place and the bookkeeping follow.
+// The place, the table's capacity and the bookkeeping follow.
 struct Head {
   std::array<char, 8> magic{'T', 'I', 'D', 'E', 'K', 'E', 'P', 'T'};
   std::uint64_t version = table::Identity::kVersion;
@@ -52,13 +52,14 @@ Head head_for(const config::Config& config, Bytes rest) {
   const std::string owner = fmt::format("{} {} {}", config.node, config.table_group, config.data.string());
   return {.rest = wal::checksum(rest),
           .files = wal::checksum(to_bytes(fingerprint(config))),
-          .size = wal::checksum(bytes_of(config.memory)),
+          .size = wal::checksum(bytes_of(config.table_size().ceiling)),
           .owner = wal::checksum(to_bytes(owner))};
 }
 
-void leave_note(const config::Config& config, const KeptTable& kept) {
+void leave_note(const config::Config& config, const KeptTable& kept, std::uint64_t memory) {
   Buffer rest;
   append(rest, bytes_of(kept.place));
+  append(rest, bytes_of(memory));
   append(rest, kept.bookkeeping);
   const std::string path = path_of_note(config);
   const Fd file = create_for_owner(path, O_WRONLY | O_EXCL);
@@ -83,7 +84,9 @@ std::optional<KeptTable> read_note(const config::Config& config) {
   Head expected = head_for(config, rest);
   const auto place = take<log::Kept>(rest);
   if (place && place->end.gate.needed > kNewestFormat) return std::nullopt;
-  if (place && head == expected) return KeptTable{*place, {rest.begin(), rest.end()}};
+  const auto memory = take<std::uint64_t>(rest);
+  if (place && memory && head == expected && *memory <= config.memory)
+    return KeptTable{*place, {rest.begin(), rest.end()}};
   if (config.node < kVoters) {
     if (head.owner != expected.owner) check_data(config);
     // With its folder unchanged, it is still of that cluster.
@@ -111,8 +114,8 @@ TableKeeper::~TableKeeper() {
   try {
     if (!kept_ || applied_ != table_.applied() || kept_->bookkeeping != table_.bookkeeping()) return;
     if (!table_.memory().has_its_files()) return;
-    table_.memory().keep(on_progress_);
-    leave_note(config_, *kept_);
+    table_.keep(on_progress_);
+    leave_note(config_, *kept_, table_.capacity());
   } catch (const std::exception& error) {
     spdlog::warn("the table is not kept for the next start: {}", error.what());
   }

@@ -55,6 +55,7 @@ class Machine final : public replication::Host {
   const Twins& twins() const { return twins_; }
   Tenure tenure() const { return tenure_; }
   const table::Table& table() const { return table_; }
+  table::Table& table() { return table_; }
   const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
   // When it last ignored a frame as unauthentic, and one of another version.
   const std::array<Instant, 2>& last_ignored() const { return last_ignored_; }

@@ -42,18 +42,21 @@ struct sysinfo host() {
   return info;
 }
 
-std::uint64_t table_bytes(const config::Config& config) {
-  return table::Table::footprint(config.memory, groups::Groups::size_for(config.find));
+std::uint64_t table_bytes(const config::Config& config, std::uint64_t memory) {
+  groups::Settings find = config.find;
+  if (find.ceiling != 0) find.memory = find.usual_memory(memory);
+  return table::Table::footprint({memory, config.memory_ceiling}, groups::Groups::size_for(find));
 }
 
 // docs/guide/local-reader.md#sizing-memory
 std::uint64_t memory_needed(const config::Config& config) {
   constexpr std::uint64_t kProgram = 80'000'000;
-  const std::uint64_t table = table_bytes(config);
+  const std::uint64_t table = table_bytes(config, config.memory);
+  const std::uint64_t piece = table::piece_bytes(table_bytes(config, config.table_size().ceiling));
   const std::uint64_t repairs = config.node < kVoters
                                     ? replication::voters_ring_size(config.retransmit_buffer)
                                     : config.retransmit_buffer;
-  return table + table::piece_bytes(table) + table::Table::private_bytes(config.memory) +
+  return table + piece + table::Table::private_bytes(config.table_size()) +
          std::max(repairs, history_bytes(config)) + kProgram;
 }
 
@@ -109,18 +112,24 @@ void expect_disk(const config::Config& config) {
     throw Error(describe_small_disk(config, room.all, "in all"));
 }
 
-bool can_keep_table(const config::Config& config) {
+std::uint64_t free_memory(const fs::path& root) {
+  const std::optional<std::uint64_t> kibibytes = number_in(root / "proc/meminfo", "MemAvailable:");
+  if (!kibibytes) fail("/proc/meminfo does not tell how much memory is free");
+  return std::min(*kibibytes << 10, GroupLimits::of_this_process(root).free);
+}
+
+bool can_keep_table(const config::Config& config, std::uint64_t memory) {
   const std::uint64_t held = bytes_of(config.table) + bytes_of(config.table.string() + ".new");
-  return Room::at(config.table).free + held >= table_bytes(config);
+  return Room::at(config.table).free + held >= table_bytes(config, memory);
 }
 
 std::vector<std::string> shortages(const config::Config& config, bool is_running) {
   std::vector<std::string> found;
-  if (!can_keep_table(config)) {
+  if (!can_keep_table(config, config.memory)) {
     found.push_back(fmt::format(
         "the file system of {} has no room for the table's {} MiB, so the start after a clean stop may have "
         "to load the table again: make room there",
-        config.table.string(), mebibytes(table_bytes(config))));
+        config.table.string(), mebibytes(table_bytes(config, config.memory))));
   }
   if (config.node < kVoters && !is_running) {
     if (const std::uint64_t room = room_for_folder(config); room < disk_needed(config))

@@ -18,8 +18,13 @@ void expect_memory(const config::Config& config);
 // from full.
 void expect_disk(const config::Config& config);
 
-// Whether the table's file system has room for what a clean stop leaves there.
-bool can_keep_table(const config::Config& config);
+// What this process could still take: the least that the host and its control groups have left. It reads
+// /proc and /sys under `root`.
+std::uint64_t free_memory(const std::filesystem::path& root = "/");
+
+// Whether the table's file system has room for what a clean stop leaves there, once the node has that
+// `memory`.
+bool can_keep_table(const config::Config& config, std::uint64_t memory);
 // A sentence for each lack that the node can run with. It changes nothing.
 std::vector<std::string> shortages(const config::Config& config, bool is_running);
 

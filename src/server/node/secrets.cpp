@@ -59,7 +59,7 @@ std::uint32_t Secrets::take_fingerprint() const {
   return credentials->passwords ? credentials->passwords->fingerprint() : 0;
 }
 
-void Secrets::reload() {
+void Secrets::reload(const std::function<void()>& then) {
   std::vector<std::string> faults;
   const auto attempt = [&](const auto& step) {
     try {
@@ -88,6 +88,7 @@ void Secrets::reload() {
   attempt([&] {
     keys_.set(std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file, config_.node)));
   });
+  attempt(then);
 
   has_reload_failed_ = !faults.empty();
   ++(has_reload_failed_ ? reload_failures_ : reloads_);

@@ -19,8 +19,9 @@ class Secrets {
 
   // For one thread.
 
-  // Replaces each of the three that is sound, so that no other fault holds up a revocation. Logs the faults.
-  void reload();
+  // Replaces each of the three that is sound, so that no other fault holds up a revocation. Logs the faults,
+  // and counts among them what `then` throws.
+  void reload(const std::function<void()>& then);
   // As bits of Trouble. It logs each as it begins.
   std::uint32_t troubles();
   // The fingerprint of the passwords, or zero without any.

@@ -52,6 +52,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"disk_full", static_cast<std::uint64_t>((report.troubles & bit(Trouble::disk_full)) != 0)},
           {"keys", report.keys},
           {"memory_used", report.memory_used},
+          {"memory_reserved", report.memory},
           {"gaps", report.gaps},
           {"ring_drops", report.ring_drops},
           {"repair_requests_sent", report.repair_requests_sent},
@@ -130,6 +131,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   membership = peer.warnings(now);
   capacity = peer.capacity();
   format = peer.format();
+  ceiling = table.ceiling();
   counters = peer.counters();
   rejections = machine.rejections();
   last_ignored = machine.last_ignored();
@@ -181,6 +183,7 @@ resp::Fields Vitals::info(NodeId own) const {
                {"membership", fmt::format("{}", fmt::join(membership, " | "))},
                {"memory_capacity", capacity},
                {"format", format},
+               {"memory_ceiling", ceiling},
                {"once_names", once_names},
                {"once_bytes", once_bytes},
                {"importing", std::uint64_t{is_importing}},

@@ -29,8 +29,8 @@ struct Vitals {
   std::optional<table::Condition> closed;
   std::optional<site::Status> sites;  // On a primary.
   std::vector<std::string> membership;
-  std::uint64_t capacity = 0;
   Format format = 0;
+  std::uint64_t capacity = 0, ceiling = 0;
   replication::Counters counters;
   frame::Rejections rejections;
   link::Sending sending;

@@ -167,7 +167,7 @@ TEST_F(GroupsInArrears, AreNotKept) {
   put_many(1);
   book->publish();
   const Buffer saved = book->table.bookkeeping();
-  book->table.memory().keep();
+  book->table.keep();
   book.reset();
   EXPECT_FALSE(Book(file, saved, by_account()).table.was_kept());
 }

@@ -18,6 +18,17 @@ constexpr std::size_t kWorkPerRun = 2048, kWorkPerCatchUp = 512;
 // Those who do not wait while it is behind, as a rewind cannot, make the arrears themselves beyond this.
 constexpr std::size_t kMostKeysInArrears = 64 * 1024;
 
+std::uint64_t ceiling_of(const Settings& settings) { return std::max(settings.memory, settings.ceiling); }
+
+std::uint32_t trees_for(std::uint64_t memory) {
+  return std::max<std::uint32_t>(memory / sizeof(Block) / kBlocksPerTree, 1);
+}
+
+// In blocks. The trees are counted for the ceiling, and the roots that this adds take nothing from `memory`.
+std::uint32_t limit_for(const Settings& settings, std::uint64_t memory) {
+  return memory / sizeof(Block) + trees_for(ceiling_of(settings)) - trees_for(memory);
+}
+
 }  // namespace
 
 std::unique_ptr<Groups> Groups::make(const Settings& settings) {
@@ -26,13 +37,27 @@ std::unique_ptr<Groups> Groups::make(const Settings& settings) {
 
 Groups::Groups(Settings settings)
     : settings_(std::move(settings)),
-      limit_(settings_.memory / sizeof(Block)),
-      roots_(1 + std::max(limit_ / kBlocksPerTree, 1U)) {}
+      limit_(limit_for(settings_, settings_.memory)),
+      roots_(1 + trees_for(ceiling_of(settings_))) {}
+
+std::uint64_t Groups::size_for(const Settings& settings) {
+  return settings.patterns.empty() ? 0
+                                   : Region::size_for(limit_for(settings, settings.memory) + kSpareBlocks);
+}
+
+std::uint64_t Groups::size() const {
+  return Region::size_for(limit_for(settings_, ceiling_of(settings_)) + kSpareBlocks);
+}
+
+std::uint32_t Groups::limit_beside(std::uint64_t capacity) const {
+  return limit_for(settings_,
+                   std::clamp(settings_.usual_memory(capacity), settings_.memory, ceiling_of(settings_)));
+}
 
 Groups::Room Groups::room_of(const table::Annex* annex) {
   const Groups* const groups = of(annex);
   if (!groups) return {};
-  return {groups->settings_.memory, groups->pool_.used() * sizeof(Block), groups->overflows_};
+  return {groups->limit_ * sizeof(Block), groups->pool_.used() * sizeof(Block), groups->overflows_};
 }
 
 std::string Groups::directory() const {
@@ -69,7 +94,7 @@ void Groups::clear() {
 
 std::uint64_t Groups::digest() const {
   const std::string settings = directory();
-  std::uint64_t sum = XXH3_64bits_withSeed(settings.data(), settings.size(), limit_);
+  std::uint64_t sum = XXH3_64bits_withSeed(settings.data(), settings.size(), size());
   for (const Root& root : roots_) sum += root.check;
   return sum + overflows_ + backlogs_.size() + arrears_.keys();
 }
@@ -81,7 +106,9 @@ void Groups::save(Buffer& to) const {
 
 // The digest differs if a group was lost or changes were put off, so that a restart derives them all again.
 bool Groups::restore(Bytes saved) {
-  pool_.set_state(table::take_saved<Pool::State>(saved));
+  const auto state = table::take_saved<Pool::State>(saved);
+  if (state.touched > limit_ + kSpareBlocks) return false;
+  pool_.set_state(state);
   for (std::uint32_t block = 0; block <= trees(); ++block)
     roots_[block].check = pool_.region().check_of(block);
   return digest() == table::take_saved<std::uint64_t>(saved);
@@ -280,7 +307,8 @@ bool Groups::settle() try {
         unsettled_bytes_.fetch_sub(static_cast<std::int64_t>(backlogs_[block].bytes()));
     // A node takes up to about one and a half times its items' bytes.
     const std::uint64_t needed = pool_.used() + std::max<std::int64_t>(unsettled, 0) * 3 / 2 / sizeof(Block);
-    merge_backlog(block, needed < limit_ - limit_ / 8);
+    const std::uint32_t limit = limit_;
+    merge_backlog(block, needed < limit - limit / 8);
   }
   return true;
 } catch (const Damage&) {

@@ -18,12 +18,16 @@ class Groups final : public table::Annex {
   // Null if there are no patterns.
   static std::unique_ptr<Groups> make(const Settings& settings);
   explicit Groups(Settings settings);
-  static std::uint64_t size_for(const Settings& settings) {
-    return settings.patterns.empty() ? 0 : Region::size_for(settings.memory / sizeof(Block) + kSpareBlocks);
-  }
+  // What they take at first.
+  static std::uint64_t size_for(const Settings& settings);
 
-  std::uint64_t size() const override { return size_for(settings_); }
-  void place(std::byte* end) override { pool_.place(end, limit_ + kSpareBlocks); }
+  std::uint64_t size() const override;
+  std::uint64_t size_beside(std::uint64_t capacity) const override {
+    return Region::size_for(limit_beside(capacity) + kSpareBlocks);
+  }
+  std::uint64_t touched_size() const override { return Region::size_for(pool_.touched()); }
+  void grow_beside(std::uint64_t capacity) override { limit_ = limit_beside(capacity); }
+  void place(std::byte* end) override { pool_.place(end, (size() - Region::size_for(0)) / sizeof(Block)); }
   void clear() override;
   void save(Buffer& to) const override;
   bool restore(Bytes saved) override;
@@ -85,14 +89,15 @@ class Groups final : public table::Annex {
   void lose_tree(Node& root);
   void edit_tree(std::uint32_t block, const auto& edit);
   void store_directory(Kind kind);
+  std::uint32_t limit_beside(std::uint64_t capacity) const;
   std::uint32_t trees() const { return roots_.size() - 1; }
   std::string directory() const;
   std::uint64_t digest() const;
 
   const Settings settings_;
-  const std::uint32_t limit_;      // In blocks.
-  std::vector<Root> roots_;        // By their blocks.
-  std::vector<Backlog> backlogs_;  // Likewise. Empty but during a load.
+  std::atomic<std::uint32_t> limit_;  // In blocks.
+  std::vector<Root> roots_;           // By their blocks.
+  std::vector<Backlog> backlogs_;     // Likewise. Empty but during a load.
   std::atomic<std::uint32_t> next_to_settle_ = 0;
   std::atomic<std::int64_t> unsettled_bytes_ = 0;  // Of the backlogs from that one on.
   Link directory_sequel_;                          // Since clear().

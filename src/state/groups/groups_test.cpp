@@ -192,7 +192,7 @@ TEST_F(GroupsInFile, AreKeptOnlyIfWholeAndOfTheSameSettings) {
       Book book(file, {}, make_groups(memory));
       fill(book, 100, 100);
       saved = book.table.bookkeeping();
-      book.table.memory().keep();
+      book.table.keep();
     }
     Book book(file, saved, std::move(next));
     if (!book.table.was_kept()) return false;
@@ -215,7 +215,7 @@ TEST_F(GroupsInFile, AreNotKeptDuringALoad) {
     book.table.begin_load();
     fill(book, 10, 10);
     saved = book.table.bookkeeping();
-    book.table.memory().keep();
+    book.table.keep();
   }
   EXPECT_FALSE(Book(file, saved).table.was_kept());
 }

@@ -41,7 +41,7 @@ std::uint64_t Allocator::grow_heap(Heap::SizeClass size_class) {
 // over the limit is the discarded spans, or the cell that the put will free.
 void Allocator::make_room(std::uint64_t cost, Sequence by) {
   const auto is_short = [&] {
-    return storage_.heap.total_cost() + cost > storage_.limit && !storage_.is_damaged();
+    return storage_.heap.total_cost() + cost > storage_.limit() && !storage_.is_damaged();
   };
   for (Heap::SizeClass size_class = 0; is_short() && size_class < Heap::classes(); ++size_class)
     while (is_short() && has_hole(size_class)) close_hole(size_class, by);

@@ -16,6 +16,11 @@ class Annex {
   virtual ~Annex() = default;
 
   virtual std::uint64_t size() const = 0;
+  // It touches only so many of its last bytes: beside a table of that capacity, and so far.
+  virtual std::uint64_t size_beside(std::uint64_t capacity) const = 0;
+  virtual std::uint64_t touched_size() const = 0;
+  // Any thread, once those bytes are reserved.
+  virtual void grow_beside(std::uint64_t capacity) = 0;
   // Its bytes are those before `end`. Either clear() or restore() follows.
   virtual void place(std::byte* end) = 0;
   virtual void clear() = 0;

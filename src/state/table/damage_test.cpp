@@ -234,7 +234,7 @@ TEST_F(Damage, AnyFieldOfTheHeaderThatCanMisleadIsFoundAndWrittenAgain) {
 TEST_F(Damage, AKeptTablesHeaderIsWrittenAgain) {
   fill();
   const Buffer bookkeeping = table.bookkeeping();
-  table.memory().keep();
+  table.keep();
   for (const std::size_t byte :
        {offsetof(Header, hasher) + 20, offsetof(Header, applied), offsetof(Header, stripes)})
     flip(byte, 6);

@@ -221,7 +221,7 @@ TEST_F(TableFileTest, AReaderLetsGoOfAKeptTableWhoseFileIsRemoved) {
   std::optional<Table> table(std::in_place, file, kCapacity);
   fill(*table, "old");
   Reader reader = Reader::open(file);
-  table->memory().keep();
+  table->keep();
   table.reset();
   std::filesystem::remove(file);
   EXPECT_EQ(reader.read({"key"}).reason, "stopped");
@@ -235,7 +235,7 @@ TEST_F(TableFileTest, AReaderLetsGoOfAKeptTableWhoseFileIsRemoved) {
 TEST_F(TableFileTest, AKeptTableThatIsNotTakenIsFreed) {
   std::optional<Table> table(std::in_place, file, kCapacity);
   fill(*table, "old");
-  table->memory().keep();
+  table->keep();
   table.reset();
   const Fd old(::open(file.c_str(), O_RDONLY));
   table.emplace(file, kCapacity);
@@ -256,7 +256,7 @@ TEST_F(TableFileTest, ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt) {
     fill(*table, "value");
     expect_read_only();
     const Buffer kept = table->bookkeeping();
-    table->memory().keep();
+    table->keep();
     table.reset();
     expect_read_only();
     EXPECT_TRUE(table.emplace(file, kCapacity, "", kept).was_kept());

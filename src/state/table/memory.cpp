@@ -1,22 +1,47 @@
 #include "table/memory.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
+#include "base/threads.hpp"
 #include "table/clock_identity.hpp"
 #include "table/files.hpp"
+#include "table/side_by_side.hpp"
 
 namespace tidecast::table {
 namespace {
 
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
-bool is_zero(Bytes bytes) {
-  return bytes[0] == std::byte{} && std::memcmp(bytes.data(), &bytes[1], bytes.size() - 1) == 0;
+// What a thread copies at a time. It lies within one piece.
+struct Stretch {
+  static constexpr std::uint64_t kMostBytes = piece_bytes(1);
+  std::uint64_t start, size;
+};
+
+// In order, for an extent of a table of `size` bytes.
+std::vector<Stretch> stretches_of(Extent extent, std::uint64_t size) {
+  std::vector<Stretch> all;
+  for (auto [at, end] : {std::pair(0UL, extent.front), std::pair(size - extent.back, size)}) {
+    for (; at < end; at += all.back().size)
+      all.push_back({at, std::min(round_up(at + 1, Stretch::kMostBytes), end) - at});
+  }
+  return all;
+}
+
+bool read_whole(const Fd& from, std::uint64_t offset, MutableBytes to) {
+  return ::pread(from.get(), to.data(), to.size(), static_cast<off_t>(offset)) == std::ssize(to);
+}
+
+bool has_huge_pages(const Fd& file) {
+  struct stat status{};
+  return ::fstat(file.get(), &status) == 0 && status.st_blksize == kHugePageBytes;
 }
 
 }  // namespace
 
-Memory::Memory(const Identity& identity) : addresses_(identity.size, kReadWrite) {
+Memory::Memory(const Identity& identity, Extent extent)
+    : addresses_(identity.size, kReadWrite), extent_(extent) {
   constexpr std::uint64_t kWorthHugePages = 64 << 20;
   // A table that holds little starts no thread, and touches little of a large index.
   constexpr std::uint64_t kWorthThreads = 64 << 20;
@@ -25,9 +50,11 @@ Memory::Memory(const Identity& identity) : addresses_(identity.size, kReadWrite)
   new (data()) Header{.identity = identity};
 }
 
-Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
-               bool wants_kept, std::span<const int> door_cores, const Fd& vmclock)
+Memory::Memory(const Identity& identity, Extent extent, const std::filesystem::path& file,
+               const std::string& group, bool wants_kept, std::span<const int> door_cores, const Fd& vmclock)
     : addresses_(identity.size, kReadWrite),
+      extent_(extent),
+      cores_(allowed_cores()),
       handout_(std::make_unique<Handout>(Label{identity, unused_number()})),
       files_(std::make_unique<Files>(file, group, door_cores)) {
   Identity& own = handout_->label.identity;
@@ -68,18 +95,25 @@ void Memory::make_pieces() {
 bool Memory::take_kept(const Identity& identity) {
   const Fd kept = files_->open_kept(identity);
   if (!kept) return false;
-  for (off_t at = 0; (at = ::lseek(kept.get(), at, SEEK_DATA)) >= 0 && std::cmp_less(at, identity.size);) {
-    const std::uint64_t end = round_up(at + 1, kHugePageBytes);
-    reserve(end);
-    if (std::cmp_not_equal(::pread(kept.get(), data() + at, end - at, at), end - at))
+  std::vector<Stretch> stretches = stretches_of(extent_, identity.size);
+  std::erase_if(stretches, [&](const Stretch& stretch) {
+    const off_t data = ::lseek(kept.get(), static_cast<off_t>(stretch.start), SEEK_DATA);
+    return data < 0 || std::cmp_greater_equal(data, stretch.start + stretch.size);
+  });
+  side_by_side(cores_, stretches.size(), [&](std::size_t each) {
+    const auto [start, size] = stretches[each];
+    if (!populate({data() + start, size}, gathers())) fail_to_reserve();
+    if (!read_whole(kept, start, {data() + start, size}))
       fail("cannot read the kept table {}", files_->path());
-    punch(kept, std::max<std::uint64_t>(at, kIndexOffset), end);
-    at = static_cast<off_t>(end);
-  }
+    punch(kept, std::max(start, kIndexOffset), start + size);
+  });
+  std::uint64_t ready = 0;
+  for (const Stretch& stretch : stretches) ready += stretch.start == ready ? stretch.size : 0;
+  prefaulter_ = prefaulter_from(ready);
   return true;
 }
 
-void Memory::keep(const std::function<void()>& on_progress) {
+void Memory::keep(Extent used, const std::function<void()>& on_progress) {
   header().withdraw(Condition::stopped);
   if (!files_) {  // Private memory is handed to the next table as it is.
     was_kept_ = true;
@@ -87,30 +121,71 @@ void Memory::keep(const std::function<void()>& on_progress) {
   }
   prefaulter_.reset();
   files_->leave([&](const Fd& file) {
-    if (::ftruncate(file.get(), addresses_.size()) != 0) return false;
-    for (std::size_t index = 0; index < handout_->pieces.size(); ++index) {
-      for (Bytes rest = addresses_.piece(index); !rest.empty(); rest = rest.subspan(kHugePageBytes)) {
-        errno = ENOSPC;  // For a short write.
-        if (!is_zero(rest.first(kHugePageBytes)) &&
-            ::pwrite(file.get(), rest.data(), kHugePageBytes, rest.data() - data()) != kHugePageBytes)
-          return false;
-        on_progress();
-      }
-      addresses_.uncover(addresses_.piece(index));
-      handout_->pieces[index] = Fd();
-    }
+    copy_to(file, used, on_progress);
     return true;
   });
 }
 
-// Gathering a huge page interrupts every core.
-Prefaulter Memory::prefaulter_from(std::uint64_t start) const {
-  constexpr std::uint64_t kWorthGathering = 512 << 20;
-  return {{data(), addresses_.size()}, start, files_ && addresses_.size() >= kWorthGathering};
+// Through a mapping, since a file takes only one write() at a time. The kernel does the copying, so a file
+// that fails gives an error and no signal. Each piece gives its memory back once the file has all of it.
+void Memory::copy_to(const Fd& file, Extent used, const std::function<void()>& on_progress) {
+  const std::uint64_t piece_size = piece_bytes(addresses_.size());
+  const Addresses mapped(addresses_.size(), PROT_NONE);
+  if (::ftruncate(file.get(), static_cast<off_t>(mapped.size())) != 0 ||
+      ::mmap(mapped.data(), mapped.size(), kReadWrite, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED)
+    fail_errno("cannot create the table {}", files_->path());
+  const bool must_gather = gathers() && !has_huge_pages(file);
+
+  const std::vector<Stretch> stretches = stretches_of(used, addresses_.size());
+  std::vector<std::atomic<std::size_t>> left(handout_->pieces.size());
+  for (const Stretch& stretch : stretches) ++left[stretch.start / piece_size];
+  side_by_side(cores_, left.size(), [&](std::size_t piece) {
+    if (left[piece] == 0) drop_piece(piece);
+    on_progress();
+  });
+  side_by_side(cores_, stretches.size(), [&](std::size_t each) {
+    const auto [start, size] = stretches[each];
+    const std::size_t piece = start / piece_size;
+    const MutableBytes to{mapped.data() + start, size};
+    if (!populate(to, must_gather) || !read_whole(handout_->pieces[piece], start % piece_size, to))
+      fail("no room for the table in {}", files_->path());
+    ::madvise(to.data(), to.size(), MADV_DONTNEED);  // Or one thread would unmap them all in the end.
+    if (--left[piece] == 0) drop_piece(piece);
+    on_progress();
+  });
 }
 
-void Memory::reserve_from(std::uint64_t start) {
-  if (!prefaulter_from(start).reach(addresses_.size())) fail_to_reserve();
+void Memory::drop_piece(std::size_t index) {
+  addresses_.uncover(addresses_.piece(index));
+  handout_->pieces[index] = Fd();
+}
+
+bool Memory::gathers() const {
+  constexpr std::uint64_t kWorthGathering = 512 << 20;
+  return files_ && addresses_.size() >= kWorthGathering;
+}
+
+Prefaulter Memory::prefaulter_from(std::uint64_t start) const {
+  return {{data(), extent_.front}, start, gathers()};
+}
+
+void Memory::reserve_back() {
+  const std::uint64_t size = addresses_.size();
+  if (!Prefaulter({data(), size}, size - extent_.back, gathers()).reach(size)) fail_to_reserve();
+}
+
+// A gathered page takes one fault. Otherwise they come a few at a time, since mmap() waits for each call.
+void Memory::extend_toward(Extent goal) {
+  constexpr std::size_t kBytesAtOnce = 64 * kPageBytes;
+  const bool is_front = extent_.front < goal.front;
+  const MutableBytes page{
+      data() + (is_front ? extent_.front : addresses_.size() - extent_.back - kHugePageBytes),
+      kHugePageBytes};
+  const std::size_t step = gathers() ? page.size() : kBytesAtOnce;
+  for (std::size_t at = 0; at < page.size(); at += step) {
+    if (!populate(page.subspan(at, step), gathers())) fail("the system has no more memory to give");
+  }
+  (is_front ? extent_.front : extent_.back) += kHugePageBytes;
 }
 
 bool Memory::has_its_files() const { return files_->offers(*handout_); }
@@ -118,7 +193,7 @@ void Memory::remake_files() { files_->remake(*handout_); }
 
 // Not an Error, which whoever is filling the table would blame on the file that it reads.
 void Memory::fail_to_reserve() const {
-  throw std::runtime_error(fmt::format("no room in memory for a table of {} bytes", addresses_.size()));
+  throw std::runtime_error(fmt::format("no room in memory for a table of {} bytes", extent_.bytes()));
 }
 
 Memory::~Memory() {

@@ -14,17 +14,17 @@ namespace {
 constexpr std::uint64_t kPieceBytes = 16 << 20;  // Each gets a thread.
 constexpr std::size_t kMostThreads = 32;
 
-int populate(MutableBytes bytes, bool gathers) {
+}  // namespace
+
+bool populate(MutableBytes bytes, bool gathers) {
   if (gathers) {
     // The kernel makes a huge page only around a small one.
     for (std::size_t at = 0; at < bytes.size(); at += kHugePageBytes)
       ::madvise(&bytes[at], kPageBytes, MADV_POPULATE_WRITE);
     ::madvise(bytes.data(), bytes.size(), MADV_COLLAPSE);
   }
-  return ::madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE);
+  return ::madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE) == 0;
 }
-
-}  // namespace
 
 Prefaulter::Prefaulter(MutableBytes memory, std::uint64_t start, bool gathers)
     : memory_(memory),
@@ -43,7 +43,7 @@ bool Prefaulter::advance(std::uint64_t end) {
                                    memory_.subspan(at, std::min(kPieceBytes, memory_.size() - at)),
                                    gathers_));
     }
-    if (pieces_.front().get() != 0) {
+    if (!pieces_.front().get()) {
       pieces_.clear();
       return false;
     }

@@ -158,7 +158,7 @@ TEST_F(OldPages, AreNotKeptForTheNextStart) {
   for_each_aging([&] {
     const Buffer bookkeeping = table->bookkeeping();
     const std::uint64_t capacity = table->capacity();
-    table->memory().keep();
+    table->keep();
     Memory memory = std::move(table->memory());
     table.emplace(std::move(memory), capacity, bookkeeping);
     table->keep_to_one_thread();

@@ -13,9 +13,18 @@ namespace tidecast::table {
 // here. NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): the heap changes with each fresh cell.
 class Storage {
  public:
-  // Its entries may cost `limit` in all.
-  Storage(Memory own, std::uint64_t limit, std::unique_ptr<Annex> derived = {});
-  static Identity identity_for(std::uint64_t limit, std::uint64_t annex_bytes = 0);
+  // Its entries may cost `limit` in all, which may rise to `most`.
+  Storage(Memory own, std::uint64_t limit, std::uint64_t most, std::unique_ptr<Annex> derived);
+  static Identity identity_for(std::uint64_t most, std::uint64_t annex_bytes = 0);
+  // What such a table may touch, and what this one has touched.
+  static Extent extent_for(std::uint64_t limit, std::uint64_t most, std::uint64_t annex_bytes);
+  Extent touched() const;
+
+  // It may rise at any moment.
+  std::uint64_t limit() const { return limit_.load(std::memory_order_acquire); }
+  std::uint64_t room_beyond(std::uint64_t cost) const { return std::max(limit(), cost) - cost; }
+  // Any thread, once the memory for it is reserved.
+  void raise_limit(std::uint64_t limit) { limit_.store(limit, std::memory_order_release); }
 
   std::byte* at(std::uint64_t offset) const { return memory.data() + offset; }
   Header& header() const { return memory.header(); }
@@ -35,7 +44,6 @@ class Storage {
   Memory memory;
   Fixtures fixtures;
   View view;
-  const std::uint64_t limit;
   const std::unique_ptr<Annex> annex;  // Null if it has none.
   Shadow shadow;
   Holes holes;
@@ -48,6 +56,7 @@ class Storage {
 
  private:
   std::atomic<bool> is_damaged_{false};
+  std::atomic<std::uint64_t> limit_;
 
  public:
   alignas(kCacheLine) Heap heap;

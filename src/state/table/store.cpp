@@ -43,7 +43,7 @@ bool Store::is_within_a_write(Sequence by) const {
   if (is_damaged()) return false;
   const Heap::SizeClass old_class = class_of(old.shape);
   const std::uint64_t growth = charge(key, size_class) - (old ? charge(key, old_class) : 0);
-  if (totals_.used + growth > storage_.limit && !storage_.is_shared_out) return false;
+  if (totals_.used + growth > storage_.limit() && !storage_.is_shared_out) return false;
 
   const bool is_in_place = old && old_class == size_class;
   const std::uint64_t compactions_before = compactions();

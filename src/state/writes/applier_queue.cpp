@@ -198,7 +198,7 @@ bool ApplierQueue::make_room(std::uint64_t most_growth, Sequence by) {
   const table::Storage& storage = table_.storage();
   if (!storage.is_shared_out || room_ < most_growth) {
     table_.gather();
-    const std::uint64_t unused = storage.limit - std::min(storage.limit, storage.heap.total_cost());
+    const std::uint64_t unused = storage.room_beyond(storage.heap.total_cost());
     room_ = std::max(most_growth, std::min(unused / 2, kMostSpare));
     if (!table_.share_out(shares_, room_, by)) return false;
   }

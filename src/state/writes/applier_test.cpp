@@ -212,7 +212,7 @@ TEST(BulkApplier, AnyThreadsGiveTheStateOfOneChangeAtATime) {
       }
     }
     const Buffer bookkeeping = table.bookkeeping();
-    table.memory().keep();
+    table.keep();
     table::Table kept(std::move(table.memory()), capacity, bookkeeping);
     EXPECT_EQ(kept.totals(), plain.totals());
     while (kept.put({table::Space::user, std::to_string(kept.keys())}, {}, point.sequence)) continue;

@@ -45,9 +45,8 @@ void Crew::adapt(std::size_t slots, std::optional<Sequence> last) {
 void Crew::share_out(Sequence by) {
   constexpr std::uint64_t kMostMovedBytes = 16 * 1024, kMostRoom = 4 << 20;
   const table::Storage& storage = table_.storage();
-  const auto left_by = [&](std::uint64_t cost) { return storage.limit - std::min(cost, storage.limit); };
-  room_ = std::min({left_by(storage.heap.total_cost()) + kMostMovedBytes,
-                    left_by(table_.store().totals().used), kMostRoom});
+  room_ = std::min({storage.room_beyond(storage.heap.total_cost()) + kMostMovedBytes,
+                    storage.room_beyond(table_.store().totals().used), kMostRoom});
   is_shared_out_ = table_.share_out(shares_, room_, by);
   if (!is_shared_out_) return;
   while (shards_.size() < threads())
