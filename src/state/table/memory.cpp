@@ -19,18 +19,37 @@ struct Stretch {
   std::uint64_t start, size;
 };
 
-// In order, for an extent of a table of `size` bytes.
-std::vector<Stretch> stretches_of(Extent extent, std::uint64_t size) {
-  std::vector<Stretch> all;
-  for (auto [at, end] : {std::pair(0UL, extent.front), std::pair(size - extent.back, size)}) {
-    for (; at < end; at += all.back().size)
-      all.push_back({at, std::min(round_up(at + 1, Stretch::kMostBytes), end) - at});
-  }
-  return all;
+void add_stretches(std::uint64_t from, std::uint64_t to, std::vector<Stretch>& all) {
+  for (; from < to; from += all.back().size)
+    all.push_back({from, std::min(round_up(from + 1, Stretch::kMostBytes), to) - from});
 }
 
-bool read_whole(const Fd& from, std::uint64_t offset, MutableBytes to) {
-  return ::pread(from.get(), to.data(), to.size(), static_cast<off_t>(offset)) == std::ssize(to);
+// Of the file's bytes, without its holes.
+void add_stretches(const Fd& file, std::uint64_t from, std::uint64_t to, std::vector<Stretch>& all) {
+  for (auto at = static_cast<off_t>(from);
+       (at = ::lseek(file.get(), at, SEEK_DATA)) >= 0 && std::cmp_less(at, to);) {
+    const std::uint64_t start = at / kPageBytes * kPageBytes;
+    const std::uint64_t end =
+        round_up(std::min<std::uint64_t>(::lseek(file.get(), at, SEEK_HOLE), to), kPageBytes);
+    add_stretches(start, end, all);
+    at = static_cast<off_t>(end);
+  }
+}
+
+// A file takes only one write() at a time, and read() fetches each line that it is about to overwrite.
+void map_over(const Addresses& addresses, const Fd& file, int protection, const std::string& name) {
+  if (::mmap(addresses.data(), addresses.size(), protection, MAP_SHARED | MAP_FIXED, file.get(), 0) ==
+      MAP_FAILED)
+    fail_errno("cannot map the table {}", name);
+}
+
+// Whole pages. The thread sanitizer would take several times the table's memory to watch this.
+[[gnu::no_sanitize("thread")]] void copy_past_the_cache(const std::byte* from, MutableBytes to) {
+  for (std::size_t at = 0; at < to.size(); at += sizeof(__m256i)) {
+    _mm256_stream_si256(reinterpret_cast<__m256i*>(&to[at]),
+                        _mm256_load_si256(reinterpret_cast<const __m256i*>(from + at)));
+  }
+  _mm_sfence();
 }
 
 bool has_huge_pages(const Fd& file) {
@@ -95,21 +114,22 @@ void Memory::make_pieces() {
 bool Memory::take_kept(const Identity& identity) {
   const Fd kept = files_->open_kept(identity);
   if (!kept) return false;
-  std::vector<Stretch> stretches = stretches_of(extent_, identity.size);
-  std::erase_if(stretches, [&](const Stretch& stretch) {
-    const off_t data = ::lseek(kept.get(), static_cast<off_t>(stretch.start), SEEK_DATA);
-    return data < 0 || std::cmp_greater_equal(data, stretch.start + stretch.size);
-  });
+  const Addresses mapped(identity.size, PROT_NONE);
+  map_over(mapped, kept, PROT_READ, files_->path());
+  std::vector<Stretch> stretches;
+  add_stretches(kept, 0, extent_.front, stretches);
+  add_stretches(kept, identity.size - extent_.back, identity.size, stretches);
   side_by_side(cores_, stretches.size(), [&](std::size_t each) {
     const auto [start, size] = stretches[each];
     if (!populate({data() + start, size}, gathers())) fail_to_reserve();
-    if (!read_whole(kept, start, {data() + start, size}))
-      fail("cannot read the kept table {}", files_->path());
+    if (::madvise(mapped.data() + start, size, MADV_POPULATE_READ) != 0)
+      fail_errno("cannot read the kept table {}", files_->path());
+    copy_past_the_cache(mapped.data() + start, {data() + start, size});
     punch(kept, std::max(start, kIndexOffset), start + size);
   });
   std::uint64_t ready = 0;
   for (const Stretch& stretch : stretches) ready += stretch.start == ready ? stretch.size : 0;
-  prefaulter_ = prefaulter_from(ready);
+  prefaulter_ = prefaulter_from(ready / kHugePageBytes * kHugePageBytes);
   return true;
 }
 
@@ -126,17 +146,18 @@ void Memory::keep(Extent used, const std::function<void()>& on_progress) {
   });
 }
 
-// Through a mapping, since a file takes only one write() at a time. The kernel does the copying, so a file
-// that fails gives an error and no signal. Each piece gives its memory back once the file has all of it.
+// Each piece gives its memory back once the file has all of it.
 void Memory::copy_to(const Fd& file, Extent used, const std::function<void()>& on_progress) {
   const std::uint64_t piece_size = piece_bytes(addresses_.size());
   const Addresses mapped(addresses_.size(), PROT_NONE);
-  if (::ftruncate(file.get(), static_cast<off_t>(mapped.size())) != 0 ||
-      ::mmap(mapped.data(), mapped.size(), kReadWrite, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED)
+  if (::ftruncate(file.get(), static_cast<off_t>(mapped.size())) != 0)
     fail_errno("cannot create the table {}", files_->path());
+  map_over(mapped, file, kReadWrite, files_->path());
   const bool must_gather = gathers() && !has_huge_pages(file);
 
-  const std::vector<Stretch> stretches = stretches_of(used, addresses_.size());
+  std::vector<Stretch> stretches;
+  add_stretches(0, used.front, stretches);
+  add_stretches(addresses_.size() - used.back, addresses_.size(), stretches);
   std::vector<std::atomic<std::size_t>> left(handout_->pieces.size());
   for (const Stretch& stretch : stretches) ++left[stretch.start / piece_size];
   side_by_side(cores_, left.size(), [&](std::size_t piece) {
@@ -147,8 +168,8 @@ void Memory::copy_to(const Fd& file, Extent used, const std::function<void()>& o
     const auto [start, size] = stretches[each];
     const std::size_t piece = start / piece_size;
     const MutableBytes to{mapped.data() + start, size};
-    if (!populate(to, must_gather) || !read_whole(handout_->pieces[piece], start % piece_size, to))
-      fail("no room for the table in {}", files_->path());
+    if (!populate(to, must_gather)) fail("no room for the table in {}", files_->path());
+    copy_past_the_cache(data() + start, to);
     ::madvise(to.data(), to.size(), MADV_DONTNEED);  // Or one thread would unmap them all in the end.
     if (--left[piece] == 0) drop_piece(piece);
     on_progress();
