@@ -42,6 +42,7 @@ bool Session::log_in(std::string_view user, std::string_view password) {
   writer_.user = user;
   password_ = password;
   scope_ = passwords->scope_of(user);
+  writer_.keep_free = scope_.keep_free;
   const std::string deed = fmt::format("user {} logged in", quote(user));
   context_.services.audit.record(Audit::Level::info, deed + " from " + peer_.to_string(), deed, peer_);
   return true;

@@ -40,8 +40,11 @@ Role parse_role(std::string_view name) {
 
 Role common_part(Role one, Role other) { return one <= other ? one : other <= one ? other : Role::read; }
 
+constexpr std::string_view kKeepFree = "keep_free=";
+
 bool is_limit(std::string_view word) {
-  return word.starts_with("read=") || word.starts_with("write=") || word.starts_with("name=");
+  return word.starts_with(kKeepFree) || word.starts_with("read=") || word.starts_with("write=") ||
+         word.starts_with("name=");
 }
 
 // Neither `account:$ID` nor `account:$ID:*` grants more if the variable is empty, and `account:$ID*` is
@@ -56,11 +59,24 @@ void require_whole_parts(std::string_view grant) {
     fail("a grant ends in a separator, as if a variable were empty: to grant all that starts so, add a *");
 }
 
+void set_keep_free(std::string_view share, Role role, Scope& scope) {
+  constexpr std::uint8_t kMostPercent = 80;
+  if (role != Role::write) fail("keep_free= needs the write role");
+  const auto percent =
+      share.ends_with('%') ? parse_whole<std::uint64_t>(share.substr(0, share.size() - 1)).value_or(0) : 0;
+  if (percent == 0 || percent > kMostPercent || scope.keep_free != 0)
+    fail("keep_free= takes one whole share from 1% to {}%, as in keep_free=10%", kMostPercent);
+  scope.keep_free = percent;
+}
+
 void add_limit(const std::string& word, Role role, Scope& scope) {
+  if (word.starts_with(kKeepFree)) return set_keep_free(word.substr(kKeepFree.size()), role, scope);
   const std::size_t equals = word.find('=');
   const std::string kind = word.substr(0, equals);
   if (!is_limit(word) || equals + 1 == word.size())
-    fail("expected three words, USER ROLE PASSWORD, and then only read=PREFIX, write=PREFIX or name=PREFIX");
+    fail(
+        "expected three words, USER ROLE PASSWORD, and then only read=PREFIX, write=PREFIX, name=PREFIX or "
+        "keep_free=N%");
   if (may_copy(role)) fail("a partner or an admin can copy every key, and cannot be limited to a prefix");
   if (role == Role::read && kind != "read") fail("{}=PREFIX needs the write role", kind);
   const std::string grant = word.substr(equals + 1);
@@ -175,7 +191,7 @@ void Passwords::add_user(const std::string& name, std::istringstream& line, std:
 
   User& known = users_.try_emplace(name, user).first->second;
   if (known.role != user.role || known.scope != user.scope)
-    fail("this user has another line, with a different role or different prefixes");
+    fail("this user has another line, with a different role, different prefixes or another keep_free");
   if (known.passwords.size() == kMaxPasswords) fail("a user has at most {} passwords", kMaxPasswords);
   known.passwords.push_back(*hash);
   has_typed_ |= hash->salt.empty() && !is_generated(password);
@@ -196,8 +212,9 @@ std::uint32_t Passwords::fingerprint() const {
   std::set<std::string> lines;
   for (const auto& [name, user] : users_) {
     for (const Hash& hash : user.passwords) {
-      lines.insert(fmt::format("{} {} {} {} {} {}", name, static_cast<int>(user.role), hash.digest,
-                               user.scope.writable, user.scope.readable, user.scope.names));
+      lines.insert(fmt::format("{} {} {} {} {} {} {}", name, static_cast<int>(user.role), hash.digest,
+                               user.scope.writable, user.scope.readable, user.scope.names,
+                               user.scope.keep_free));
     }
   }
   const std::string digest = digest_of({}, fmt::to_string(fmt::join(lines, "\n")));

@@ -30,6 +30,19 @@ TEST_F(PasswordsFile, OnlyAWriterIsGrantedNames) {
               testing::ElementsAre("n", "m"));
 }
 
+TEST_F(PasswordsFile, OnlyAWriterKeepsAShareFree) {
+  EXPECT_EQ(Passwords(holding("a write pw keep_free=10% write=k\n")).scope_of("a").keep_free, 10);
+  EXPECT_NE(Passwords(holding("a write pw keep_free=10%\n")).fingerprint(),
+            Passwords(holding("a write pw\n")).fingerprint());
+  for (const std::string line :
+       {"a read pw keep_free=10%", "a admin pw keep_free=10%", "a write keep_free=10%",
+        "a write pw keep_free=", "a write pw keep_free=%", "a write pw keep_free=10",
+        "a write pw keep_free=0%", "a write pw keep_free=81%", "a write pw keep_free=266%",
+        "a write pw keep_free=1.5%", "a write pw keep_free=5% keep_free=6%",
+        "a write pw keep_free=5%\na write other"})
+    EXPECT_THROW(Passwords(holding(line + "\n")), Error) << line;
+}
+
 TEST_F(PasswordsFile, WhatATemplateMakesOfAnEmptyVariableIsRefused) {
   for (const std::string& line : std::vector<std::string>{
            "gateway write  write=exposure:", "gateway write  write=exposure: write=order:",

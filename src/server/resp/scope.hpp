@@ -16,6 +16,7 @@ struct Scope {
   std::vector<std::string> readable;  // Besides the writable.
   std::vector<std::string> names;
   std::string user{};
+  std::uint8_t keep_free = 0;  // Its writes leave so many percent of the capacity to others.
 
   // All throw an Error for the client.
   [[gnu::always_inline]] void check_write(std::string_view key) const {

@@ -19,6 +19,15 @@ struct Room {
         removing_names(capacity),
         known_names(capacity + (table::Table::limit(capacity) - capacity) * 15 / 16) {}
 
+  // For a login whose values and new names must leave so many percent of the capacity to others' values.
+  Room leaving(std::uint64_t percent) const {
+    if (percent == 0) return *this;
+    Room less = *this;
+    less.new_names = values - std::min(values, removing_names / 100 * percent);
+    less.values = less.new_names - std::min(less.new_names, new_names - values);
+    return less;
+  }
+
   std::uint64_t values;
   std::uint64_t new_names;       // Short of the end, so that a flood of names cannot stop those in use.
   std::uint64_t removing_names;  // For a new name whose write frees memory, but less than its record takes.
