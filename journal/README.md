@@ -117,6 +117,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [checkpoints.md](checkpoints.md) | When is a checkpoint due, and how does it finish at any write rate? |
 | [slow-standby-disk.md](slow-standby-disk.md) | What does a standby give up when its disk cannot keep up? |
 | [restarts.md](restarts.md) | How can a restarted node keep its table safely, and how fast does it recover after a crash? |
+| [growth.md](growth.md) | How does a table grow under its readers, and how is a kept one copied sooner? |
 | [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed: see [catch-up](catch-up.md). |
 | [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
 | [returning-replica.md](returning-replica.md) | Why did a paused replica not come back during a burst, and what limits it now? |
@@ -150,6 +151,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [finding-nodes.md](finding-nodes.md) | Who decides which nodes exist, which to trust, and when a feed leaves one? |
 | [gateway-client.md](gateway-client.md) | How do many threads share one name and one pipeline, and how long does a read wait for a node? |
 | [fencing-client-names.md](fencing-client-names.md) | How are two clients kept from sharing one name, and how does a full table still take overwrites? |
+| [keep-free.md](keep-free.md) | How is one program kept from filling the table for all? |
 | [tickets.md](tickets.md) | How is a stock client that resends kept from applying a write twice? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
 | [fields-in-the-tools.md](fields-in-the-tools.md) | How do imports, exports, `changes` and an audit of old data use layouts? |

@@ -1,0 +1,56 @@
+# Growth with no restart, and a quicker restart
+
+## The problem
+
+In 0.8.0 a larger `memory` made a node load its table again, since the index is sized by it. That takes 9 to 49 s for 30 million keys, so 10 to 52 minutes for 64 replicas in turn.
+A clean stop and a warm start each copied the table on one thread. On 2.5 GB the stop took 0.63 s of CPU, the start 0.94 s and learning the shadow 0.10 s.
+
+## How to grow
+
+| Option | Verdict |
+|---|---|
+| Grow the index under its readers | Not built. It touches every read, the stripes, the shares and the shadow, for an estimated 1,500 lines. |
+| Replicas that hold a part of the keys | Not built. It is an estimated 2,200 lines, and a new way to call a key missing. |
+| Lay the table out for a ceiling, and reserve only `memory` | **Built.** No reader and no write changes. The heap's limit becomes an atomic that only rises. |
+
+The heap already reused every free page before it took a new one, so its limit alone keeps it within the reserved pages. A unit test counts the resident pages of a table that is full of every size.
+
+`table_benchmark 4000000 TIMES` gave these nanoseconds, in three runs in turn on one core of a Xeon of 2.8 GHz. Compilers filled the other cores, which the first run shows.
+
+| Ceiling | MiB | A check | In batches of 64 | A new key | A patch | A listed key |
+|---|---|---|---|---|---|---|
+| None | 2,046 | 1,028; 699; 754 | 635; 406; 403 | 675; 405; 385 | 678; 468; 443 | 422; 364; 331 |
+| Twice | 2,134 | 1,083; 733; 781 | 689; 405; 423 | 644; 409; 428 | 662; 448; 460 | 532; 336; 346 |
+| Four times | 2,306 | 854; 805; 810 | 514; 446; 452 | 855; 467; 546 | 711; 480; 502 | 683; 464; 481 |
+
+So twice costs a read about 4%, and a write or a listing about what the noise does. The guess was that a listing would slow in proportion to the ceiling. That holds only for a nearly empty table: in a full one, the misses on the entries outweigh the empty slots.
+
+### What else had to follow
+
+- **Linux kills a process sooner than refuse it a page,** and a sealed memfd takes no punched hole. So the node compares what it lacks with `MemAvailable` and with each control group, before it starts and after every 32 MiB. Another program can still take the memory between two looks.
+- **A snapshot's preamble** tells tools how large a table to make, and is written first. A snapshot that spans a growth could outgrow it. A checkpoint has its end in its label, so that corrects it. A backup is a stream, so it fails. Writing the ceiling there would have made `restore` ask for twice the memory.
+- **The groups** count their trees for the ceiling, and the further roots come on top of `find.memory`. Otherwise a ceiling of 24 times would leave room for nothing but roots.
+- **`configure`** keeps a ceiling while `memory` grows under it. Doubling it at each run would have cost every node its kept table at its next restart, long after the growth.
+- The log's ring keeps the size that it started with. It stops following `memory` at 1 GiB anyway.
+
+## How to copy
+
+Handing the memory to the next process would need the write seal dropped, and that seal is all that protects local readers from old pages ([K204](bugs/K204-entry-outside-the-hash.md)). So the copies stay.
+
+A probe copied 2 GiB between a memfd and a tmpfs with huge pages, on three cores of that busy machine. These are its best seconds.
+
+| Copy | Wall | CPU |
+|---|---|---|
+| To the file with `pwrite`, on three threads | 0.99 | 1.03 to 3.5 |
+| The same, with a file for each thread | 0.30 | 0.88 |
+| To a mapping of the file with `pread`, 16 MiB at a time | 0.33 | 0.99 |
+| The same with stores that pass the cache | **0.23** | 0.69 |
+| Back with `pread`, 2 MiB at a time | 0.97 | 1.32 |
+| The same, 16 MiB at a time | 0.60 | 1.51 |
+| The same with stores that pass the cache | **0.49** | 1.21 |
+
+A tmpfs file takes one `write` at a time, so threads gain nothing there. A file for each piece is as quick as a mapping, but gives an operator 32 files. Each `MADV_COLLAPSE` waits for a worker on every busy core, so small steps lose although they stay in the cache.
+With a mapping, a program that truncates the file in mid-copy ends the node with SIGBUS. That is as safe as any crash, and the file is read-only even to its owner.
+
+A stop skips all beyond the heap's and the groups' highest pages, where it used to read them to find zeros. The shadow is learnt on every core, and its digest is XXH3 in place of a chain of CRCs. Those three were not timed apart.
+In a profile, the kernel's zeroing of new pages and the copy itself were over four fifths of the node's time, and all of the node's own code under 3%. So what is left falls only with more cores.
