@@ -68,11 +68,17 @@ TEST_F(Upgrade, TakesNoReportOfAnIncarnationThatHasNotJoined) {
 
 TEST_F(Upgrade, WhoseFirstRecordIsLostLeavesTheWayBackOpen) {
   roll({1, 2, 3, 4, 5, 0});
-  for (NodeId voter = 0; voter < kVoters; voter++) hang_disk(voter);
+  std::array<Folder, kVoters> synced;
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    hang_disk(voter);
+    synced[voter] = machine(voter).folder;
+  }
   begin_finishing();
   run(2);
   EXPECT_EQ(count(Event::format_raised), 0U);
   for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
+  // A cut may also keep what was never synced.
+  for (NodeId voter = 0; voter < kVoters; voter++) machine(voter).folder = synced[voter];
   for (NodeId node = 0; node < scenario.nodes; node++) install(node, kNewestFormat);
   trial->await_answers();
   run_until([&] { return all_write(kNewestFormat); });
