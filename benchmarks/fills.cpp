@@ -1,8 +1,10 @@
-// usage: fills SERVER [orders-]sums|[orders-]averages FILLS POSITIONS
+// usage: fills SERVER [orders-]sums|averages|crossings FILLS POSITIONS
 //
-// Eight writers book fills, and it prints how many a second. `sums` keeps a position's quantity and cash, and
-// `averages` its cost too. With `orders-`, each fill releases an order, and for `averages` a sweeper races
-// for one order in 100. It checks the book against a replay of the fills, in the order of their numbers.
+// Eight writers book fills, and it prints how many a second. `sums` adds to a position's quantity, cash and
+// cost. `averages` takes a sale's cost at the average price, from positions that stay long. `crossings` does
+// that for positions that keep changing sign. With `orders-`, each fill releases an order, and unless it is
+// of `sums`, a sweeper races for one order in 100. It checks the book against a replay of the fills, in their
+// numbers' order.
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
@@ -34,9 +36,9 @@ struct Fill {
 struct Position {
   std::int64_t quantity = 0, cash = 0, cost = 0;
 
-  void book(const Fill& fill) {
+  void book(const Fill& fill, bool has_averages) {
     const std::int64_t after = quantity + fill.quantity;
-    if (quantity * fill.quantity >= 0) {
+    if (!has_averages || quantity * fill.quantity >= 0) {
       cost += fill.quantity * fill.price;
     } else {
       cost = after * quantity >= 0 ? cost + cost * fill.quantity / quantity : after * fill.price;
@@ -46,7 +48,7 @@ struct Position {
   }
 };
 
-void add_average(Write& write, const std::string& key, const Fill& fill) {
+void add_crossing(Write& write, const std::string& key, const Fill& fill) {
   const auto [position, quantity, price, sequence] = fill;
   write.patch_int(key, "crosses", 1).only_if(2);
   quantity > 0 ? write.at_least(key, "quantity", 0) : write.at_most(key, "quantity", 0);
@@ -67,7 +69,9 @@ int main(int argc, char** argv) {
   const std::string kind = argv[2];
   const std::size_t count = std::stoul(argv[3]) / kWriters;
   const std::int64_t positions = std::stol(argv[4]);
-  const bool has_averages = kind.ends_with("averages"), has_orders = kind.starts_with("orders");
+  const bool has_averages = !kind.ends_with("sums"), crosses = kind.ends_with("crossings"),
+             has_orders = kind.starts_with("orders");
+  const Position opening = crosses ? Position{} : Position{10'000'000, 0, 100'000'000'000};
   const auto connect = [&](const std::string& name) {
     return Client({.servers = {argv[1]}, .name = name, .timeout = std::chrono::seconds(60)});
   };
@@ -84,8 +88,9 @@ int main(int argc, char** argv) {
   desk.declare("order:?", "INT");
   desk.declare("reserved", "INT");
   for (std::int64_t position = 0; position < positions; ++position)
-    desk.submit(
-        Write().put_fields(key_of(position), {{"quantity", 0}, {"cash", 0}, {"cost", 0}, {"crosses", 0}}));
+    desk.submit(Write().put_fields(
+        key_of(position),
+        {{"quantity", opening.quantity}, {"cash", 0}, {"cost", opening.cost}, {"crosses", 0}}));
   desk.submit(Write().put_int("reserved", has_orders ? 5 * count * kWriters : 0));
   std::vector<std::vector<Fill>> fills(kWriters);
   std::mt19937_64 random(std::random_device{}());
@@ -108,6 +113,7 @@ int main(int argc, char** argv) {
     clients.emplace_back(connect("writer-" + std::to_string(writer))).last_request();
   const auto began = std::chrono::steady_clock::now();
   std::vector<std::jthread> threads;
+  threads.reserve(kWriters);
   for (int writer = 0; writer < kWriters; ++writer) {
     threads.emplace_back([&, writer] {
       Client& client = clients[writer];
@@ -117,9 +123,12 @@ int main(int argc, char** argv) {
           const Fill& fill = fills[writer][sent];
           const std::string key = key_of(fill.position);
           write.clear();
-          if (has_averages) {
-            add_average(write, key, fill);
+          if (crosses) {
+            add_crossing(write, key, fill);
           } else {
+            has_averages&& fill.quantity < 0
+                ? write.add_key(key, "cost", key, "cost", fill.quantity, key, "quantity")
+                : write.add(key, "cost", fill.quantity * fill.price);
             write.add(key, "quantity", fill.quantity).add(key, "cash", -fill.quantity * fill.price);
           }
           if (has_orders && has_averages) release(write, order_of(writer, sent));
@@ -148,14 +157,14 @@ int main(int argc, char** argv) {
   for (const auto& each : fills) all.insert(all.end(), each.begin(), each.end());
   std::ranges::sort(all, {}, &Fill::sequence);
   std::map<std::int64_t, Position> book;
-  for (const Fill& fill : all) book[fill.position].book(fill);
+  for (const Fill& fill : all) book.emplace(fill.position, opening).first->second.book(fill, has_averages);
   expect(bool(desk.write(Write().equals("reserved", "value", 0))), "an order was not released exactly once");
   for (const auto& [position, right] : book) {
     const std::string key = key_of(position);
     desk.submit(Write()
                     .equals(key, "quantity", right.quantity)
                     .equals(key, "cash", right.cash)
-                    .equals(key, "cost", has_averages ? right.cost : 0));
+                    .equals(key, "cost", right.cost));
   }
   drain(desk, 0);
   std::printf("%.0f\n", all.size() / took.count());

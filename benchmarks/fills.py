@@ -8,12 +8,12 @@ from pathlib import Path
 
 from tidecast_cli import ROOT, tidecast
 
-KINDS = ("sums", "averages", "orders-sums", "orders-averages")
+KINDS = ("sums", "averages", "crossings", "orders-sums", "orders-averages", "orders-crossings")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fills", type=int, default=400_000)
+    parser.add_argument("--fills", type=int, default=200_000)
     parser.add_argument("--positions", type=int, nargs="+", default=[1, 100_000], help="drawn by Zipf's law")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()

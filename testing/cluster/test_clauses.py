@@ -123,7 +123,8 @@ def test_a_rejected_order_is_explained_to_its_client_and_to_an_auditor(lab):
 
 def test_a_copy_sent_to_the_next_primary_learns_what_was_skipped_but_no_explanation(relayed):  # noqa: F811
     lab, relay = relayed
-    bare, desk = open_book(lab), Client([lab.address(5)], name="desk", timeout=60)
+    bare = open_book(lab)
+    desk = Client([lab.address(5)], name="desk", timeout=60, patience=20, read_timeout=30)
     first = desk.write(Write().add(KEY, "used", 1))
     relay.on_reply = lambda link, data: None
     fill = Write().only_if(1).absent("done").add(KEY, "used", 1).only_if(1).exists("done").remove(KEY)
@@ -151,10 +152,14 @@ def test_no_branch_takes_a_key_for_missing_during_an_import(lab):
     assert used(client) == 8
 
 
-def judge(desk, age):
-    """What becomes of a write under a rule of one minute, with a time that is so old."""
-    stamp = int((time.time() - age) * 1e6)
-    return outcome_of(desk, Write().put_int("mark:now", stamp).recent("mark:now", "value", 60)).reason
+def under_a_minute(age):
+    """A write with a time that is so old, in seconds."""
+    return Write().put_int("mark:now", int((time.time() - age) * 1e6)).recent("mark:now", "value", 60)
+
+
+def judged(desk, clauses):
+    """A primary that was kept off its core can doubt its date for a moment."""
+    return eventually(lambda: [each for each in [outcome_of(desk, clauses)] if each.reason != "clock"])[0]
 
 
 def test_recent_goes_by_the_time_of_deciding_and_by_no_date_that_went_back(start_lab, tmp_path):
@@ -162,11 +167,9 @@ def test_recent_goes_by_the_time_of_deciding_and_by_no_date_that_went_back(start
     lab = start_lab(5, env=env)
     open_book(lab)
     desk = Client([lab.address(5)], name="desk", timeout=60)
-    eventually(lambda: judge(desk, 0) == "")
-    assert (judge(desk, 61), judge(desk, -60)) == ("limit", "future")
-    unless_old = Write().only_if(1).recent("mark:now", "value", 60).remove(KEY)
-    desk.write(Write().put_int("mark:now", 0))
-    assert outcome_of(desk, unless_old).skipped_ifs == (0,)
+    assert [judged(desk, under_a_minute(age)).reason for age in (0, 61, -600)] == ["", "limit", "future"]
+    unless_old = Write().put_int("mark:now", 0).only_if(1).recent("mark:now", "value", 60).remove(KEY)
+    assert judged(desk, unless_old).skipped_ifs == (0,)
 
     lab.run("pause", "voters")
     stamp = time.time()
@@ -176,7 +179,8 @@ def test_recent_goes_by_the_time_of_deciding_and_by_no_date_that_went_back(start
     lab.run("resume", "voters")
     assert desk.next().reason in ("limit", "clock")
 
+    assert judged(desk, under_a_minute(0))
     shift(-1)
-    assert judge(desk, 3600) == "clock" and outcome_of(desk, unless_old).reason == "clock"
+    assert [outcome_of(desk, each).reason for each in (under_a_minute(3600), unless_old)] == ["clock"] * 2
     shift(0)
-    eventually(lambda: judge(desk, 0) == "")
+    assert judged(desk, under_a_minute(0))

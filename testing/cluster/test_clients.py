@@ -1,6 +1,7 @@
 """The C++ and Python libraries and their examples, and stock Node.js clients."""
 import os
 import random
+import re
 import shutil
 import socketserver
 import ssl
@@ -206,6 +207,14 @@ def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cp
     assert elsewhere.communicate("7 6\n7 1\n", timeout=60)[0] == "APPROVE\nBLOCK over the limit\n"
     lab.run("kill", "voters")
     assert desk(6, "late").communicate("7 1\n", timeout=60)[0].startswith("BLOCK refused: ")
+
+
+def test_the_tutorials_gateways_never_pass_the_limit_and_agree_with_the_exchange(start_lab, cpp):
+    lab = start_lab(5, settings={"clients.patience": "20s"})
+    day = run(cpp / "examples/build/trading_day", lab.address(5), lab.node(5)["table"], 7).stdout
+    books = [(int(used), int(limit)) for used, limit in re.findall(r"agree on (\d+) of (\d+)", day)]
+    assert len(books) == 4 and all(used <= limit for used, limit in books), day
+    assert books[0] == (30, 100_000) and books[1][0] > 90_000 and books[3][1] < 50_000, day
 
 
 def test_a_risk_check_adds_up_the_positions_that_the_keeper_books(start_lab, cpp, python, spawn):

@@ -57,7 +57,7 @@ class Twins {
     const std::int64_t n = number();
     const SequenceNumber seen =
         pick<SequenceNumber>({5, {5, 0xb00c}}, {1ULL << 50, 1ULL << 60, {1ULL << 50, 7}});
-    switch (random_.below(23)) {
+    switch (random_.below(27)) {
       case 0: write.put(raw, value); return say({"PUT", raw, value});
       case 1: write.put_default(raw, value); return say({"default", raw, value});
       case 2: write.remove(record); return say({"REMOVE", record});
@@ -92,6 +92,18 @@ class Twins {
       case 21:
         write.patch_fields(record, {{name, n}});
         return say({"PATCHFIELDS", record, "1", name, to_string(n)});
+      case 22:
+        write.add_key(record, name, lone, "value", n);
+        return say({"ADDKEY", record, name, lone, "value", to_string(n)});
+      case 23:
+        write.add_key(record, name, record, other, n, lone, "0");
+        return say({"ADDKEY", record, name, record, other, to_string(n), "over", lone, "0"});
+      case 24:
+        write.only_if(1 + at / 8).exists(raw);
+        return say({"IF", to_string(1 + at / 8), "EXISTS", raw});
+      case 25:
+        write.recent(record, name, std::chrono::microseconds(n));
+        return say({"RECENT", record, name, to_string(n)});
       default:
         write.patch_fields(record, {{name, n}, {"t", value}});
         return say({"PATCHFIELDS", record, "2", name, to_string(n), "t", value});

@@ -39,7 +39,7 @@ Outcome learn_outcome(Client& client, Words clauses) {
 }
 
 std::string describe(std::optional<std::string_view> key, const FieldValue& value) {
-  const std::string place =
+  std::string place =
       key ? fmt::format("{}{}{}", bulk::quote(*key), value.name.empty() ? "" : " ", value.name) : "";
   if (!value) return place;
   return (key ? place + " = " : "") +

@@ -131,11 +131,12 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
 std::size_t Replies::put_run(std::span<const writes::Outcome> outcomes) {
   const std::uint64_t first = outcomes[0].number;
   const std::uint16_t skipped = outcomes[0].skipped;
-  binary::Run run{.count = 1, .first = first, .skipped = skipped};
   const auto most = std::min<std::uint64_t>({outcomes.size(), next_marked() - answered_ + 1, UINT16_MAX});
-  while (run.count < most && outcomes[run.count].status == writes::Status::done &&
-         outcomes[run.count].number == first + run.count && outcomes[run.count].skipped == skipped)
-    ++run.count;
+  std::size_t count = 1;
+  while (count < most && outcomes[count].status == writes::Status::done &&
+         outcomes[count].number == first + count && outcomes[count].skipped == skipped)
+    ++count;
+  binary::Run run{.count = static_cast<std::uint16_t>(count), .first = first, .skipped = skipped};
   run.check = run.check_for(*tag_to_fill_);
   ready_.append(to_text(bytes_of(run)));
   *tag_to_fill_ += run.count;
