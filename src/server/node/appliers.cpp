@@ -72,7 +72,7 @@ void Appliers::on_turn(Instant now, bool serves, const Duty& node) {
     ran[applier] = ran_[applier] - before;
   };
   const std::size_t called = borrowing_->called();
-  if (called > 0) now = Clock::now();
+  now = Clock::now();
   for (std::size_t applier = 0; applier < called; ++applier) measure(applier);
   borrowing_->look(now, {.applies = !peer_.decides() && peer_.table_is_whole(),
                          .serves = serves,
@@ -80,7 +80,13 @@ void Appliers::on_turn(Instant now, bool serves, const Duty& node) {
                          .node_busy = node.time(),
                          .applier_busy = team_.duty(0).time(),
                          .ran = ran});
-  if (borrowing_->called() > called) measure(called);
+  if (borrowing_->called() > called) {
+    measure(called);
+    // On a busy machine the kernel does not search for an idle core, and would choose the same one each time.
+    const std::size_t failed = borrowing_->failed_trials();
+    const std::span<const int> cores = spare_cores_;
+    move_thread(team_.thread(called), failed % 2 == 0 ? cores : cores.subspan(failed / 2 % cores.size(), 1));
+  }
   team_.set_first_on_duty(borrowing_->called());
   peer_.offer_appliers(borrowing_->seated());
 }

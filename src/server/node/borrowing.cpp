@@ -16,8 +16,10 @@ constexpr double kMayLose = 0.15;
 // Beyond that. A node that serves must take the work back well within its bound, and for one that is behind a
 // stall costs only its own length.
 constexpr Duration kLostInTrial = 100us, kLostWhileServing = 150us, kLostWhileBehind = 2ms;
+// An idle core of a virtual machine. On a busy one, the thread waits for the scheduler's next tick or longer.
+constexpr Duration kLongestWaking = 600us;
 // Between trials that fail. Those of a node that is behind come first.
-constexpr Duration kLongestRest = 512ms, kLongestRestBehind = 16ms;
+constexpr Duration kLongestRest = 256ms, kLongestRestBehind = 16ms;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ void Borrowing::look(Instant now, const Sight& sight) {
   if (called_ == wanted || called_ > seated_ || now < rests_until_) return;
   lost_.at(called_++) = {};
   called_at_ = now;
+  began_trial_.reset();
 }
 
 void Borrowing::judge_need(Instant now, const Sight& sight) {
@@ -63,15 +66,19 @@ void Borrowing::judge_cores(Instant now, Duration passed, std::span<const Durati
   for (std::size_t thread = 0; thread < called_; ++thread) {
     Duration& lost = lost_[thread];
     lost = std::max(lost + duration_cast<Duration>((1 - kMayLose) * passed) - ran[thread], Duration{});
-    // A sleeping core may take that long to wake.
-    const Duration trial_limit = now < called_at_ + kTrial ? 3 * kLostInTrial : kLostInTrial;
-    if (lost > (thread < seated_ ? seated_limit : trial_limit)) return dismiss_from(thread, now);
+    if (thread == seated_ && !began_trial_ && now < called_at_ + kLongestWaking) {
+      lost = {};
+      if (ran[thread] > 0s) began_trial_ = now;
+    }
+    if (lost > (thread < seated_ ? seated_limit : kLostInTrial)) return dismiss_from(thread, now);
+    if (thread == seated_ && !began_trial_ && ran[thread] > 0s) began_trial_ = now;
   }
-  if (now >= called_at_ + kTrial) seated_ = called_;
+  if (began_trial_ && now >= *began_trial_ + kTrial) seated_ = called_;
 }
 
 void Borrowing::dismiss_from(std::size_t thread, Instant now) {
   if (thread < seated_ && now > called_at_ + kWindow) next_rest_ = {};
+  failures_ += thread == seated_;
   called_ = seated_ = thread;
   rests_until_ = now + std::exchange(next_rest_, std::clamp(2 * next_rest_, kTrial, kLongestRest));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "base/clock.hpp"
@@ -32,6 +33,7 @@ class Borrowing {
 
   std::size_t called() const { return called_; }
   std::size_t seated() const { return seated_; }
+  std::size_t failed_trials() const { return failures_; }
 
  private:
   enum class Need { none, pressed, behind };
@@ -51,6 +53,8 @@ class Borrowing {
   Instant looked_;
   Window window_;
   Instant called_at_{}, rests_until_{};
+  std::optional<Instant> began_trial_;
+  std::size_t failures_ = 0;
   Duration next_rest_ = kTrial;
   std::array<Duration, 8> lost_{};  // Lately, by each.
 };
