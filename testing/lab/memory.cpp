@@ -15,6 +15,7 @@ constexpr std::uint64_t kMostByDefault = 512 * kMiB;
 constexpr std::uint64_t kLeastByDefault = 16 * kMiB;
 constexpr std::uint64_t kNodeOverhead = 48 * kMiB;  // Its retransmit buffer and rings, at their defaults.
 constexpr std::uint64_t kMostKeptFrames = 256 * kMiB;
+constexpr std::uint64_t kLargeReceiveRing = 150 * kMiB;
 
 std::uint64_t meminfo(std::string_view label) {
   std::ifstream file("/proc/meminfo");
@@ -34,6 +35,7 @@ std::uint64_t choose_memory(const Options& options) {
       const std::uint64_t own = options.is_stand_in(node) ? stand_in_memory(capacity) : capacity;
       bytes += static_cast<double>(table::Table::footprint(own) + table::Table::private_bytes(own) +
                                    std::min(own / 4, kMostKeptFrames) + kNodeOverhead);
+      if (node >= kVoters && own > kMostByDefault) bytes += kLargeReceiveRing;
       if (options.has_memory_disk(node)) bytes += static_cast<double>(*options.memory_disks);
     }
     return bytes;

@@ -7,8 +7,10 @@ namespace tidecast::node {
 namespace {
 
 constexpr std::uint64_t kFarBehind = 256 << 10;
-// Flow control holds the slowest follower at about nine tenths.
 constexpr double kPressed = 0.85;
+// A node that serves gives the cores back, since their stalls would be its own (journal/spare-cores.md). One
+// that is soon behind again cannot do without them, and holds them for longer each time.
+constexpr Duration kRelapse = 1s, kLongestHold = 16s;
 // Applying is over half of the work, so the node's own thread is then well under that without help.
 constexpr double kNeedless = 0.35;
 // Interrupts and the yields of other threads' trials take less of a spare core.
@@ -18,18 +20,15 @@ constexpr double kMayLose = 0.15;
 constexpr Duration kLostInTrial = 100us, kLostWhileServing = 150us, kLostWhileBehind = 2ms;
 // An idle core of a virtual machine. On a busy one, the thread waits for the scheduler's next tick or longer.
 constexpr Duration kLongestWaking = 600us;
-// Between trials that fail. Those of a node that is behind come first.
-constexpr Duration kLongestRest = 256ms, kLongestRestBehind = 16ms;
+// Between trials that fail.
+constexpr Duration kLongestRest = 256ms, kLongestRestBehind = 8ms;
 
 }  // namespace
 
 void Borrowing::look(Instant now, const Sight& sight) {
   judge_need(now, sight);
   judge_cores(now, now - std::exchange(looked_, now), sight.ran);
-  // One doubles what a node can take. Keeping the rest back leaves it faster while it is behind.
-  const std::size_t wanted = need_ == Need::behind    ? most_
-                             : need_ == Need::pressed ? std::min(most_, 1UL)
-                                                      : 0;
+  const std::size_t wanted = need_ == Need::none ? 0 : most_;
   called_ = std::min(called_, wanted);
   seated_ = std::min(seated_, wanted);
   window_.was_seated &= seated_ > 0;
@@ -40,24 +39,26 @@ void Borrowing::look(Instant now, const Sight& sight) {
 }
 
 void Borrowing::judge_need(Instant now, const Sight& sight) {
-  const bool is_urgent = !sight.serves && seated_ == 0;
-  if (const Duration length = now - window_.began; length >= (is_urgent ? 2 * kTrial : kWindow)) {
-    if (window_.was_seated && sight.applier_busy - window_.applier_busy < kNeedless * length) {
+  bool is_pressed = false;  // Its backlog may still be in the receive ring.
+  if (const Duration length = now - window_.began; length >= (seated_ == 0 ? 2 * kTrial : kWindow)) {
+    const Window last = std::exchange(window_, {now, sight.node_busy, sight.applier_busy, true, true});
+    is_pressed = last.has_refused && sight.node_busy - last.node_busy > kPressed * length;
+    if (last.was_seated ? sight.applier_busy - last.applier_busy < kNeedless * length
+                        : seated_ == 0 && !is_pressed)
       need_ = Need::none;
-    } else if (seated_ == 0) {
-      const bool is_pressed = sight.node_busy - window_.node_busy > kPressed * length;
-      need_ = is_pressed ? Need::pressed : Need::none;
-    }
-    window_ = {now, sight.node_busy, sight.applier_busy, true};
   }
+  window_.has_refused &= !sight.serves;
   if (!sight.applies) {
     need_ = Need::none;
-  } else if (!sight.serves && (sight.backlog > kFarBehind || (is_urgent && need_ == Need::pressed))) {
-    // The backlog may still be in the receive ring.
+  } else if (!sight.serves && (sight.backlog > kFarBehind || is_pressed)) {
     need_ = Need::behind;
     rests_until_ = std::min(rests_until_, now + kLongestRestBehind);
   } else if (sight.serves && need_ == Need::behind) {
-    need_ = Need::pressed;
+    need_ = Need::holding;
+    hold_ = now < holds_until_ + kRelapse ? std::min(4 * hold_, kLongestHold) : kWindow;
+    holds_until_ = now + hold_;
+  } else if (need_ == Need::holding && now >= holds_until_) {
+    need_ = Need::none;
   }
 }
 

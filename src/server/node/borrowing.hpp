@@ -36,11 +36,11 @@ class Borrowing {
   std::size_t failed_trials() const { return failures_; }
 
  private:
-  enum class Need { none, pressed, behind };
+  enum class Need { none, holding, behind };
   struct Window {
     Instant began;
     Duration node_busy{}, applier_busy{};
-    bool was_seated = false;  // Throughout.
+    bool was_seated = false, has_refused = false;  // Throughout.
   };
 
   void judge_need(Instant now, const Sight& sight);
@@ -55,6 +55,8 @@ class Borrowing {
   Instant called_at_{}, rests_until_{};
   std::optional<Instant> began_trial_;
   std::size_t failures_ = 0;
+  Instant holds_until_ = Instant::min();
+  Duration hold_{};
   Duration next_rest_ = kTrial;
   std::array<Duration, 8> lost_{};  // Lately, by each.
 };

@@ -38,7 +38,8 @@ class Borrower : public testing::Test {
   Duration called_for{}, seated_for{};
 };
 
-TEST_F(Borrower, WakesNoThreadWhileItHasTimeOrCannotApply) {
+TEST_F(Borrower, WakesNoThreadWhileItServesOrCannotApply) {
+  node_share = 1;
   pass(1s);
   fall_behind();
   sight.applies = false;
@@ -46,18 +47,14 @@ TEST_F(Borrower, WakesNoThreadWhileItHasTimeOrCannotApply) {
   EXPECT_EQ(called_for, 0s);
 }
 
-TEST_F(Borrower, TakesAllWhileBehindThenOneThenNone) {
+TEST_F(Borrower, TakesAllWhileBehindAndThenGivesThemBack) {
   fall_behind();
-  pass(4ms);
+  pass(5ms);
   EXPECT_EQ(borrowing.seated(), 2);
   sight.backlog = 0;
   pass(100ms);
   EXPECT_EQ(borrowing.seated(), 2);
   sight.serves = true;
-  node_share = 0.4;
-  pass(100ms);
-  EXPECT_EQ(borrowing.seated(), 1);
-  applier_share = 0.2;
   pass(2 * Borrowing::kWindow);
   EXPECT_EQ(borrowing.called(), 0);
 }
@@ -65,7 +62,7 @@ TEST_F(Borrower, TakesAllWhileBehindThenOneThenNone) {
 TEST_F(Borrower, IsBehindIfItRefusesAndHasNoTimeToSpare) {
   fall_behind();
   sight.backlog = 0;
-  pass(6ms);
+  pass(8ms);
   EXPECT_EQ(borrowing.seated(), 2);
 }
 
@@ -78,26 +75,36 @@ TEST_F(Borrower, GivesTheCoresBackIfItCannotUseThem) {
   EXPECT_EQ(borrowing.called(), 0);
 }
 
-TEST_F(Borrower, TakesOneNearItsLimitAndLeavesItSoonIfItStalls) {
-  node_share = 0.9;
-  pass(Borrowing::kWindow + 3ms);
-  EXPECT_EQ(borrowing.seated(), 1);
-  pass(100ms);
+TEST_F(Borrower, HoldsThemLongerIfItIsSoonBehindAgainButNotThroughAStall) {
+  for (int relapse = 0; relapse < 4; relapse++) {
+    pass(500ms);
+    fall_behind();
+    pass(4ms);
+    sight.serves = true;
+  }
+  pass(900ms);
+  EXPECT_EQ(borrowing.seated(), 2);
   core_shares[0] = 0;
   pass(200us);
   EXPECT_EQ(borrowing.seated(), 0);
-  core_shares[0] = 1;
-  pass(3ms);
+}
+
+TEST_F(Borrower, LetsACoreWakeBeforeItsTrial) {
+  core_shares = {0, 0};
+  fall_behind();
+  while (borrowing.called() == 0) pass(100us);
+  pass(400us);
+  core_shares = {1, 1};
+  pass(2ms);
   EXPECT_EQ(borrowing.seated(), 1);
+  EXPECT_EQ(borrowing.failed_trials(), 0);
 }
 
 TEST_F(Borrower, GivesNoWorkToAThreadThatSharesItsCoreAndSeldomTries) {
   core_shares = {0.6, 0.6};
-  node_share = 1;
-  pass(10s);
-  EXPECT_LT(called_for, 50ms);
   fall_behind();
   pass(1s);
+  EXPECT_LT(called_for, 100ms);
   EXPECT_EQ(seated_for, 0s);
   core_shares[0] = 1;
   pass(20ms);
