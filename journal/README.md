@@ -96,6 +96,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [line-sums.md](line-sums.md) | How is a range verified without the rest of its value, and what does that cost? |
 | [deciding-in-shards.md](deciding-in-shards.md) | How can several threads decide writes that have one order? |
 | [first-sequencer-thread.md](first-sequencer-thread.md) | How do checksums and waits for shards come off the thread that orders all writes? |
+| [spare-cores.md](spare-cores.md) | How can a replica catch up faster than it follows, without slowing anything else? |
 | [sharing-out-the-table.md](sharing-out-the-table.md) | How can several threads change one table, with nothing that depends on their count? |
 | [entry-check.md](entry-check.md) | What check can a patch adjust cheaply, and no checksum inside a value cancel? |
 | [names-on-reads.md](names-on-reads.md) | How does a reader get a field by name, and a stock client a number that it cannot damage? |

@@ -25,7 +25,7 @@ With no room, a replica gains only if writers leave it some, which the fix of [K
 The three causes are fixed. [The journal](../catch-up-beside-writers.md) has the design and the figures, and shows what must give where there is no room.
 
 **It is open in part.** Writers still wait once their load is over nine tenths of what a returning replica applies, or over two thirds of a link that a crowd's repairs fill. Up to the full capacity, that is a choice of margin and no necessity.
-Nothing was changed for nodes that share cores.
+[Spare cores and a larger receive ring](../spare-cores.md) raise what it applies, and spare a paused crowd its repairs. In an overload, three paused replicas then left writers 85 to 92% of their rate, in place of 62 to 71%. Nothing was changed for nodes that share cores.
 
 ## Test
 

@@ -33,6 +33,14 @@ TEST_F(Settings, DefaultsAreSafeAndPathsFollowTheFile) {
   EXPECT_EQ(config.table, "/dev/shm/t");
 }
 
+TEST_F(Settings, OnlyALargePlainReplicaKeepsTheFramesOfAPause) {
+  EXPECT_EQ(load_text(required).ring_frames, 16384);
+  EXPECT_EQ(load_text(required + "ring_frames = 64").ring_frames, 64);
+  for (const char* other : {"memory = '512MiB'", "link = 'xdp'"})
+    EXPECT_EQ(load_text(required + other).ring_frames, 1024);
+  EXPECT_EQ(load_text("node = 0\ndata = 'd'" + required.substr(required.find('\n'))).ring_frames, 1024);
+}
+
 TEST_F(Settings, AVoterThatPollsDecidesOnItsAppliersCoresUnlessOthersAreSet) {
   const std::string voter =
       "node = 0\ndata = 'd'\napplier_cores = [0]" + required.substr(required.find('\n'));
