@@ -57,9 +57,8 @@ void Borrowing::judge_need(Instant now, const Sight& sight) {
     need_ = Need::holding;
     hold_ = now < holds_until_ + kRelapse ? std::min(4 * hold_, kLongestHold) : kWindow;
     holds_until_ = now + hold_;
-  } else if (need_ == Need::holding && now >= holds_until_) {
-    need_ = Need::none;
   }
+  if (need_ == Need::holding && now >= holds_until_) need_ = Need::none;
 }
 
 void Borrowing::judge_cores(Instant now, Duration passed, std::span<const Duration> ran) {
