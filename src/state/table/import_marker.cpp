@@ -22,7 +22,8 @@ std::optional<std::string> unloaded_prefix(std::string_view marker) {
   std::string prefix;
   for (rest.remove_prefix(kPrefixWord.size()); !rest.starts_with(' '); rest.remove_prefix(2)) {
     std::uint8_t byte = 0;
-    if (rest.size() < 2 || std::from_chars(rest.data(), rest.data() + 2, byte, 16).ptr != rest.data() + 2)
+    const std::string_view digits = rest.substr(0, 2);
+    if (digits.size() < 2 || std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.end())
       return "";
     prefix += static_cast<char>(byte);
   }
