@@ -34,6 +34,13 @@ So `CHANGES RAW` names the format that its reader takes, and the voter refuses. 
 - **No table of features.** The plan had one, whose entries fail to compile once the oldest format passes them. With no branch to hold yet, it would have been dead code.
 - **The layouts are held by the compiler's own dump.** Sizes alone miss two fields that change places, and golden bytes would need every field set by hand.
 
+## What the checks found
+
+- 900 fresh seeds of `sim --rollout` passed, and 540 of them raised the format. With the second record logged at once, seeds 23 and 56 failed.
+- The next table layout cannot be number 8. That word doubles as the size of a key that no guess may match, so the made-up release takes 108.
+- A directed scenario assumed that a power cut loses a first record that was never synced. One voter's disk kept it, the earlier release refused, and the upgrade rightly went on to its end. So an `UNKNOWN` may have closed the way back.
+- The made-up release changes `table/layout.hpp`, so ccache spares only the files that do not include it. It took 31 minutes of processor time on a crowded machine. A patch of `.cpp` files alone took about one, but could not move anything in the table.
+
 ## What it does not show
 
 The made-up next release changes a frame, a record, the snapshot and the table, but no label of a file and no catch-up hello. The simulator's two releases differ only in their numbers, and it has neither two networks nor two sites with them.

@@ -179,9 +179,9 @@ def test_this_release_refuses_all_that_has_the_next_format_and_harms_none_of_it(
         archiver.reach(number := eventually(lambda: lab.client().call("PUT", "k", "after")))
     assert "after" in str(lab.read(4, "k", after=number))
 
-    # A replica that was left out stops at the record. Once restarted, it serves nothing and is named.
-    eventually(lambda: lab.node(6)["ended"] == "exit 1")
-    assert "has been upgraded, so its log has format version 8" in lab.log(6)
+    # A replica that was left out stops at the first record. If it misses that, it is as after its restart.
+    eventually(lambda: "its log has format version 8" in lab.log(6) or "They have format 8" in lab.log(6))
+    cluster.run("kill", 6)
     cluster.run("start", 6)
     eventually(lambda: "They have format 8" in lab.log(6))
     eventually(lambda: "Node 6: last ran a release that lacks the cluster's format 8" in cluster.warnings())
