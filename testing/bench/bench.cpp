@@ -23,9 +23,9 @@ void refuse_contradictions(const Options& options) {
     fail("--event needs a lab (--dir) and writes");
   if (options.idle_writes > 0 && (options.dir.empty() || options.writes == 0 || moves_primary(options.event)))
     fail("--idle-writes needs a lab (--dir), writes, and a primary that stays");
-  if (options.victims > 1 && options.event != Event::lossy && options.event != Event::slow &&
-      options.event != Event::pause && options.event != Event::pause_rejoin)
-    fail("--victims is for the events lossy, slow, pause and pause-rejoin");
+  if (options.victims > 1 && options.event != Event::rejoin && options.event != Event::lossy &&
+      options.event != Event::slow && options.event != Event::pause && options.event != Event::pause_rejoin)
+    fail("--victims is for the events lossy, slow, pause, rejoin and pause-rejoin");
   if (options.valkey != Valkey::no &&
       (!options.dir.empty() || !options.tables.empty() || options.shape.workload == Workload::fills ||
        options.shape.workload == Workload::trading))
