@@ -13,6 +13,8 @@ constexpr std::uint64_t kMostRepaired = 2 << 20;
 constexpr std::uint64_t kLeftToNacks = 128 << 10;
 // One of a crowd gives up a transfer once it is past the first of this many parts of the primary's buffer.
 constexpr std::uint64_t kBufferMargin = 4;
+// A slow transfer goes on if it should end within this many of the spans that it is measured over.
+constexpr int kSpansToFinish = 4;
 // Standbys trim at different times, so one refusal does not mean that all lack the bytes.
 constexpr int kLogDonorsTried = 3;
 
@@ -103,10 +105,19 @@ bool LogFetch::judge_supply(Instant now, const Backlog& backlog) {
   if (has_bytes && !std::exchange(tries_.has_begun, true)) tries_.supply = {};
   const bool waits = state_ == State::fetching ? !has_bytes : donor_.is_awaited();
   const auto span = tries_.supply.on_look(now, std::exchange(tries_.arrived, 0), waits, timing.patience());
+  // Frames are late after any stall of this node's own, but not for long.
+  tries_.congested_since =
+      backlog.is_congested ? std::optional(tries_.congested_since.value_or(now)) : std::nullopt;
+  const bool has_queue = now - tries_.congested_since.value_or(now) > timing.urgent();
   const bool fills_link = backlog.many_fetch && state_ == State::fetching && tries_.has_begun &&
-                          !tries_.was_slow && backlog.is_congested && is_slow(tries_.supply.so_far());
-  tries_.was_slow |=
-      backlog.many_are_behind || fills_link || (span && is_slow(*span)) || backlog.is_link_narrow;
+                          !tries_.was_slow && has_queue && is_slow(tries_.supply.so_far());
+  // Repairs start slowly, so they would not shorten a transfer that is near its end.
+  const auto is_long = [&] {
+    return static_cast<double>(backlog.gaps.missing_under(backlog.gaps.known())) >
+           span->bytes_per_second * to_seconds(kSpansToFinish * timing.patience());
+  };
+  tries_.was_slow |= backlog.many_are_behind || backlog.is_link_narrow || fills_link ||
+                     (span && is_slow(*span) && is_long());
   return fills_link;
 }
 

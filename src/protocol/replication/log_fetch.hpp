@@ -60,6 +60,7 @@ class LogFetch {
     bool has_bytes = false;     // Likewise: some were there, new or not.
     bool has_begun = false;     // Some have arrived.
     bool was_slow = false;
+    std::optional<Instant> congested_since;
   };
 
   // The only place where the state changes. `due` is when to start a transfer, or to give one up.
