@@ -122,6 +122,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [growth.md](growth.md) | How does a table grow under its readers, and how is a kept one copied sooner? |
 | [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed: see [catch-up](catch-up.md). |
 | [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
+| [crowds-and-loads.md](crowds-and-loads.md) | When do replicas fetch side by side, which donor does each get, and how does a snapshot load on several threads? |
 | [returning-replica.md](returning-replica.md) | Why did a paused replica not come back during a burst, and what limits it now? |
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
 | [accounting-for-survivors.md](accounting-for-survivors.md) | How does a recovery find the newest writes, even in a replica's memory? |

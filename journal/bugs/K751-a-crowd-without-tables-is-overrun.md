@@ -1,6 +1,6 @@
 # K751: replicas that needed snapshots refused for the whole of an overload
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,17 @@ A follower measured and reported its link only while it had a table, as in 0.6.0
 A plain replica goes on measuring its link while it has no table. If that link is full, it reports as any replica does that is far behind, and the primary's rules are unchanged. Time spent on loading counts as work, so that a busy replica does not take its link for full.
 It also goes on reporting its backlog as one of a crowd, since the pace covers repairs and not snapshots.
 
+That left the overrun during the pause, which a later change ends. A silent replica has not said that its link is wider, so `flow::Absence` stands in for those that stop while links are full, for up to 3,000 times `staleness`.
+It does so only if they are many, or if too few are left to set the pace. Writers keep the pace that they had, and the replicas miss only what their links carry in that time.
+
 ## Test
 
 Both cases of `CrowdBehindNarrowLinks` fail without the fix, and pass on seeds 1 to 16.
-`ThreePausedBehindNarrowLinks.ReturnFromAnOverloadAsSoonAsOneDoes` is expected to fail: they serve after 8.5 s, where one does within 6.
+`ThreePausedBehindNarrowLinks.ReturnFromAnOverloadAsSoonAsOneDoes` fails without the second change: they served after 8.5 s, where one does within 6.
 
 ## Cost
 
-Writers now wait for such a crowd. In the lab, the replica that was watched served 13 to 16 s after the pause, in three runs. A single paused replica takes about 5 s.
+Replicas that die behind full links keep writers at those links' rate for up to 3 s. The second change was timed only in the simulator. With the first alone, writers waited for such a crowd. In the lab, the replica that was watched served 13 to 16 s after the pause, in three runs. A single paused replica takes about 5 s.
 
 In the simulator all four usually serve within 5 s. But one that is 70 MB behind may fetch the log where a snapshot would be quicker, and was then still behind after 14 s, while writers had a third of a link.
 
@@ -40,7 +43,7 @@ Reporting the backlog in a crowd gained nothing in the lab, where the times were
 
 Voters were left as they are. Three that have no table commit nothing, and fewer are passed over.
 
-What is left has a floor. While three of four replicas are paused, nothing holds the writers back, and they wrote 62 MB in 2 s. A link of 10 MB/s needs 6.2 s for that log, or the table's size over its rate for a snapshot.
+The first fix had a floor. While three of four replicas were paused, nothing held the writers back, and they wrote 62 MB in 2 s. A link of 10 MB/s needs 6.2 s for that log, or the table's size over its rate for a snapshot.
 
 [A snapshot for a crowd that lacks more than its table](../../experiments/snapshots-for-a-crowd.patch) passes the marked test, and the other crowds' scenarios. It was not taken, since the simulated table holds one key, which makes any snapshot free.
-A table of the brief's size would never meet its condition, and [in a lab](../returning-replica.md#what-was-tried) the same rule took 16.8 s against 2.8. Limiting it to narrow links, and timing that in a lab with a table of 16 MB, is left to try.
+A table of the brief's size would never meet its condition, and [in a lab](../returning-replica.md#what-was-tried) the same rule took 16.8 s against 2.8. It is now used only behind a full link, for a gap that the primary no longer holds: see [crowds and loads](../crowds-and-loads.md).
