@@ -28,6 +28,7 @@ A crowd behind a full link whose gap the primary no longer holds needs a transfe
 A report counts a donor's free places, and idle donors are named first. One that gives to a voter has none left.
 
 A lone replica cannot tell a slow donor from a slow link, and a trial of another donor would be a guess. So the primary compares each snapshot's rate with the others' median. It needs at least one other snapshot of over half a second in its epoch.
+At first only the last half second counted, and in the simulator one empty span cost a replica all that it had loaded. Its rate since the start now counts if that is higher.
 
 ## A load on several threads
 

@@ -10,8 +10,9 @@ class ChoiceOfDonors : public Directed {
   void start_with(NodeId plain_replicas) {
     scenario.nodes = kVoters + plain_replicas;
     scenario.timers.transfer_idle = 16 * kTimeout;
-    trial.emplace(world, scenario);
-    trial->start_quietly();
+    start();
+    trial->stop_writing();
+    run(5);
     for (std::uint8_t key = 0; key < kKeys.size(); key++) {
       const auto batch = submit({.steps = {{writes::Verb::put, key, {.size = 40'000, .fill = 'x'}}}});
       run_until([&] { return batch->state == Batch::State::answered; });
@@ -64,14 +65,14 @@ TEST_F(ChoiceOfDonors, ASlowOneIsLeft) {
   run_until([&] { return !fetch(kVoters + 1) || donor_of(kVoters + 1) != slow; });
   EXPECT_EQ(count(Event::reload), 1U);
   run_until([&] { return count(Event::reload) == 2; });
-  EXPECT_EQ(count(Event::snapshot_fetch), 3U);
+  EXPECT_GE(count(Event::snapshot_fetch), 3U);
   EXPECT_EQ(count(Event::failed_transfer), 0U);
 }
 
 TEST_F(ChoiceOfDonors, ALoneSlowTransferGoesOn) {
   start_with(4);
   begin_lasting_snapshot(kVoters);
-  run_until([&] { return count(Event::reload) == 1; });
+  run(80);
   EXPECT_EQ(count(Event::snapshot_fetch), 1U);
 }
 

@@ -239,8 +239,11 @@ bool CatchUp::take_block(Instant now) {
   if (splicer.is_settling()) return true;
   if (state_ == State::loading) {
     const auto span = load_->supply.on_look(now, taken, taken == 0, context_.timers().loading_span());
-    // A rate of zero would pass for none.
-    if (span) load_->span = {std::max(span->bytes_per_second, 1.0), span->has_waited};
+    // One bad span must not cost it all that it has loaded.
+    if (span) {
+      const double overall = static_cast<double>(load_->bytes) / to_seconds(now - load_->began);
+      load_->span = {std::max(span->bytes_per_second, overall), span->has_waited};
+    }
   }
   if (taken == 0) {
     if (fetched.end) give_up(now, fetched.end->cause);
