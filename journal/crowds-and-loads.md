@@ -45,6 +45,26 @@ The first rule rested after any wait of over 1 ms, and on five busy cores the he
 
 Nothing starts for a snapshot of under 8 MiB. On a busy Xeon, a gigabyte cost the donor 0.5 s to scan and 0.8 s to send, and the joining node 0.6 s to receive and about 1.4 s to load. That is why the donor has two threads, and the loader the rest.
 
+## Against the targets
+
+`benchmarks/crowds` ran on a quiet 32-core EPYC, before and after in turn. Time ran out after two turns of the three. Cells are seconds until all serve, and no answer was wrong.
+
+| Case | Before | After | Target |
+|---|---|---|---|
+| One paused for 3 s, at 300,000 writes a second | 1.03, 1.22 | 1.04, 1.10 | |
+| Six paused | 0.96, 0.90 | 1.13, 1.06 | Twice one's: met, but it was before too. |
+| One of 32 wiped, with a million keys | 1.9, 1.6 | 1.9, 2.1 | |
+| Sixteen wiped | 8.3, 8.2 | 5.3, 12.0 | Twice one's: **missed** |
+| Of which starting the processes | 3.5, 3.4 | 3.6, 3.1 | |
+| All 32 wiped | 12.0, 14.8 | 12.8, 10.7 | |
+| 30 million keys on four cores, at 500,000 writes a second, three wipes in one lab | The run did not end in its 170 s. | 14.7, 14.7, 14.5 | 5: **missed** |
+| Of which the snapshot | | 12.4, 12.4, 12.1 | |
+| 3 million keys with three patterns, likewise | The run did not end in its 45 s. | 3.5, 3.2, 3.5 | |
+
+**These runs show no gain in time.** Six replicas now fetch the log, where they took repairs, but on this machine repairs were as quick. The sixfold time of the probe was not reproduced here.
+The large snapshot ran at about 1 GB/s. Which of its threads, or the lab's TCP path, set that rate was not profiled, so its floor is not known. Its start used all of the lab's cores.
+In the lab of 37 nodes, the transfers share their cores with polling nodes, so it cannot show what separate machines would gain from idle donors. The run of 12.0 s was not traced.
+
 ## Not built
 
 - **Groups after reads resume.** The load's threads build them before it ends. Building them later needs either turns of the node's thread that fit in the 1 ms bound, or a background thread that holds a tree's lock while writes wait for it.

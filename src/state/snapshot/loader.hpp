@@ -27,7 +27,7 @@ struct TableError : Error {
 //
 // Invariant: each key in the table has the size that it had in the source at point(). So a table never needs
 // more room than its source did, however the stream is interleaved.
-class Loader {
+class Loader {  // NOLINT(clang-analyzer-optin.performance.Padding): its parts are aligned.
  public:
   // Helpers start only for a snapshot of over this many bytes.
   static constexpr std::uint64_t kLoadedAlone = 8 << 20;

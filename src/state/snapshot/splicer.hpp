@@ -9,7 +9,7 @@ namespace tidecast::snapshot {
 //
 // The stream says how many bytes of log belong between its blocks. Where they came from does not matter: the
 // end names the point and the hash that the writer's own records led to, and both must be this table's.
-class Splicer {
+class Splicer {  // NOLINT(clang-analyzer-optin.performance.Padding): its parts are aligned.
  public:
   // `copy`, if set, gets the same snapshot with the records in place, which loads without a log.
   // It gets no more than one block's worth in a call.

@@ -7,7 +7,7 @@
 namespace tidecast::writes {
 
 // Applies a long log to a table that nobody reads yet, on several threads: for recovery, and for loads.
-class BulkApplier {
+class BulkApplier {  // NOLINT(clang-analyzer-optin.performance.Padding): its parts are aligned.
  public:
   // One for each core, up to the number at which the disk is the limit.
   static std::size_t usual_threads();
