@@ -18,6 +18,9 @@ The old test asked for more than one gap in each `repair_retry`. Frames that are
 The standby's NACKs cost little, because the donor usually comes first: it drew about 40 repairs in 30 ms, against 1,300 before.
 In 10,000 runs that all ended by making the primary's machine a lossy receiver, none failed. The earlier rate predicts about ten.
 
+**It does not back off while repairs arrive.** Only a repair of the first gap used to end the backing off, and four in five are lost. With two standbys stopped, 6 to 80% of writes committed, over 42 seeds. A larger frame of another kind had moved the scenario's first seed onto that tail.
+Under heavy loss any repair now ends it, and 26 to 72% commit. The median stayed at 52%.
+
 **Congestion is not chronic loss.** Seed 11 of `SlowTree.ATreeRecoversFromAWritersBacklog` failed before and after that change. Two replicas behind a full link
 took their loss for chronic. Their transfers took the relays' links from the broadcast, so many replicas reported a fifth of their capacity, and the pace needed three seconds
 to return. Gaps now count only while frames are not late. Over 120 surges, transfers fell from 17 to none, and the time spent refusing stayed at 0.78 s.

@@ -1,7 +1,6 @@
 """Nodes that apply writes on several threads, beside nodes that do not."""
 import json
 import os
-import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -56,12 +55,7 @@ def test_every_count_gives_the_same_answers_and_takes_the_same_table_back(start_
     assert "took its table back" in lab.log(3)
 
 
-def idle_ticks():
-    """Of each core that the test may use."""
-    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    return [int(row[4]) for row in rows if row[0] in {f"cpu{core}" for core in os.sched_getaffinity(0)}]
-
-
+@pytest.mark.timed
 def test_a_replica_that_is_behind_borrows_spare_cores_and_gives_them_back(start_lab):
     lab = start_lab(5, settings=STEADY)
     client = lab.client()
@@ -79,11 +73,7 @@ def test_a_replica_that_is_behind_borrows_spare_cores_and_gives_them_back(start_
         lab.converge(last)
         return turns() > before
 
-    began, idle_before = time.monotonic(), idle_ticks()
-    if not any(borrows() for _ in range(4)):
-        idle = (sum(idle_ticks()) - sum(idle_before)) / os.sysconf("SC_CLK_TCK") / (time.monotonic() - began)
-        assert idle < max(len(idle_before) / 2, 2), "cores were idle, and it took none"
-        pytest.skip("no core was spare")
+    assert any(borrows() for _ in range(4)), "it needs idle cores"
 
     def applies_alone():
         before = turns()

@@ -78,6 +78,8 @@ void Gaps::on_repair(Instant now, const Gap& gap, Arrival arrival) {
   if (!gap.was_asked) cover<"repair: another's NACK spares this one">();
   const bool is_private = arrival == Arrival::unicast_repair && gap.range.from >= joined_at_;
   private_until_ = is_private ? now + kLossMemory * timing_.retry : Instant{};
+  // Most tries then fail by chance. Backing off is for a dead path, which this is not.
+  if (is_loss_heavy()) unanswered_ = 0;
   // Repairs of later gaps must not put off the retry for the first, which holds up everything.
   if (&gap != &gaps_.front() && retry_at_ != Instant::max()) return;
   retry_at_ = now + retry();
