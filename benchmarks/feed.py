@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the change feed against its targets, and checks every answer. It exits with 1 on a wrong one.
 
-It needs root, 32 cores, 64 GB, and the build's target tidecast_c. See docs/testing/benchmark.md.
+It needs root, 32 cores, 64 GB, and the build's target tidecast_c. See testing/bench/README.md.
 """
 import argparse
 import base64

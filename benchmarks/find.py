@@ -2,7 +2,7 @@
 """Times finds through each library beside a load of writes, and a replica's load with and without patterns.
 
 It checks every answer, as finders/book.hpp explains, and exits with 1 on a wrong one. At its full size it
-needs root, 32 cores, 100 GB, and the build's target tidecast_c. See docs/testing/benchmark.md.
+needs root, 32 cores, 100 GB, and the build's target tidecast_c. See testing/bench/README.md.
 """
 import argparse
 import json

@@ -2,7 +2,7 @@
 """Times reads through each library, alone and in batches, at two sizes, and then while their node fails.
 
 Keys are drawn by Zipf's law, and 50,000 writes a second go to the same keys. It checks every answer, as
-readers/plan.hpp explains. At its full size it needs root and 32 cores. See docs/testing/benchmark.md.
+readers/plan.hpp explains. At its full size it needs root and 32 cores. See testing/bench/README.md.
 """
 import argparse
 import base64

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Kills the primary under thousands of TLS clients, which then all write at once. It exits with 1 if a node
-closes one of them, or if a write is missing or doubled. See docs/testing/benchmark.md.
+closes one of them, or if a write is missing or doubled. See testing/bench/README.md.
 """
 import argparse
 import json

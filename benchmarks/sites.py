@@ -2,7 +2,7 @@
 """Measures two sites against their targets, and checks every answer. It exits with 1 on a wrong one.
 
 It needs root, and `rate`, `cost` and `outage` need 32 cores and 64 GB. Options that it does not know go to
-`tidecast lab sites`. See docs/testing/benchmark.md.
+`tidecast lab sites`. See testing/bench/README.md.
 """
 import argparse
 import json

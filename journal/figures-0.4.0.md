@@ -211,7 +211,7 @@ A second log core leaves the benchmark six spare cores, so its observer may shar
 
 ## The summary that the release published
 
-These are the figures of release 0.4.0. [The benchmark](../docs/testing/benchmark.md) defines each field.
+These are the figures of release 0.4.0. The benchmark (`testing/bench/README.md`) defines each field.
 **Nothing here was measured on a hardware switch or a real NIC.**
 
 ### Method
@@ -364,7 +364,7 @@ It stayed within a fifth of a second of the primary.
 
 ### Separate machines
 
-These ran on AMD EPYC virtual machines with 4 to 6 cores, [joined by tunnels](../docs/separate-machines.md), with round trips of 2 ms or more on each link. That page has the commands and settings.
+These ran on AMD EPYC virtual machines with 4 to 6 cores, joined by tunnels (`testing/separate-machines.md`), with round trips of 2 ms or more on each link. That page has the commands and settings.
 The tunnels are much slower than a real network, their speeds vary, and the processors differ by up to a factor of two. Each figure is from one run.
 
 **Eight machines** were set up by `tidecast configure`, with TLS and a 50 ms bound. They were upgraded from 0.3.0 by the documented steps, and exports from before and after were equal.

@@ -240,7 +240,7 @@ Five voters and one plain replica had `--memory 4800MB`. Each of three labs was 
 **The target of 5 s is missed**, as [before](rest-of-a-write.md#every-node-after-a-kill). On the real disk, the labs carried 0.41, 0.41 and 0.50 million writes a second, and refused 0.087, 0.182 and 0.025%.
 The first two were limited by the log, probably while five checkpoints of 4.4 GB went to the one disk.
 
-The second row is of a lab that I sized wrongly. Its disks were smaller than [two checkpoints](../docs/reference/formats/folder.md#disk-space), so its writes stopped after loading.
+The second row is of a lab that I sized wrongly. Its disks were smaller than [two checkpoints](../docs/guide/deploy.md#disk-space), so its writes stopped after loading.
 In a repeat, the primary warned that the room was needed for a checkpoint, and stepped down. The manual leaves that row out.
 
 ## Crowded replicas, small frames and local reads

@@ -46,7 +46,7 @@ All are of commit 263f427, on AMD EPYC virtual machines with 8 cores each.
 **The simulator.** `tidecast sim --seed 20000000 --runs 100000`, in eight parts: 99,994 passed, and no safety invariant broke. Seeds 20009829, 20035329, 20070592,
 20081507 and 20098960 are the lossy voter, and 20036555 is the misplaced folder.
 
-**The upgrade.** Eight machines in a [mesh](../docs/separate-machines.md), with round trips of 2 ms, TLS, `scale = 20`, a 50 ms bound and
+**The upgrade.** Eight machines in a mesh (`testing/separate-machines.md`), with round trips of 2 ms, TLS, `scale = 20`, a 50 ms bound and
 `checkpoint_after = "2MiB"`, ran 0.4.0 with an archiver. A ninth recorded as a writer limited by prefix, without the two guards that 0.4.0 lacks.
 They were upgraded by the changelog's steps 1 to 8 while it recorded, with programs copied into place and started by hand, not by the package and systemd.
 Every promise held over 323,816 acknowledged writes and 1.28 million reads. A first try compared the two releases' state hashes, which differ by design,
@@ -55,7 +55,7 @@ so the recorder now compares them within one release. `scripts/try-upgrade`'s si
 **Power cuts.** The upgraded machines were then recorded for 25 minutes. In the first ten, all eight lost power 17 times and single ones 5 times, among
 pauses and partitions. Every promise held over 4.83 million acknowledged writes and 18.0 million reads.
 
-**The torture.** Seven labs ran for 30 minutes each, with the settings of the [manual's example](../docs/testing/torture.md) and the 1 ms bound. Polling labs had
+**The torture.** Seven labs ran for 30 minutes each, with the settings of the example in `testing/torture/README.md` and the 1 ms bound. Polling labs had
 `--idle yield --cores 0-4 --set 0-4:sequencer_core=5`. Every promise held in all seven. "Primary" rounds are `stalls`, `lost-tail`, `last-donor`,
 `crawling-disks`, `handovers` and `storm`. "Damage" rounds are `damaged-tables`, `lost-files`, `stalls`, `clean-restart` and `voters-restart`.
 

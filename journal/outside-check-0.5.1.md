@@ -20,7 +20,7 @@ The same five had first passed 10 minutes with other seeds.
 
 **The simulator.** All 100,000 seeds passed: 20,000 each from 52600000, 52700000 and 52800000, and 8,000 each from 61900000, 62000000, 62600000, 62700000 and 62800000.
 
-**The upgrade and the power cuts.** Eight machines in a [mesh](../docs/separate-machines.md) began on 0.5.0, with TLS, `scale = 20`, a 50 ms bound and `checkpoint_after = "2MiB"`.
+**The upgrade and the power cuts.** Eight machines in a mesh (`testing/separate-machines.md`) began on 0.5.0, with TLS, `scale = 20`, a 50 ms bound and `checkpoint_after = "2MiB"`.
 A ninth recorded for 15 minutes. Two voters and two replicas were upgraded by the [guide's steps](../docs/guide/upgrade.md#install-the-release), with programs copied into place, not by the package.
 The mixed cluster ran for five minutes, under primaries of both releases, and then the rest were upgraded.
 

@@ -4,7 +4,7 @@
 
 One machine cannot hold 65 copies of 12 GB, and killing a process does not drop what it wrote without a sync. So there
 were fault runs on eight machines and full-size runs on 65: once just before 0.1.0 (commit `2c2cd13`), and again for 0.3.0 and 0.4.0.
-[docs/separate-machines.md](../docs/separate-machines.md) has the method, and [figures-0.4.0.md](figures-0.4.0.md#separate-machines) the last figures.
+`testing/separate-machines.md` has the method, and [figures-0.4.0.md](figures-0.4.0.md#separate-machines) the last figures.
 
 ## A power cut on one machine
 

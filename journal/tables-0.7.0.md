@@ -5,7 +5,7 @@ These stood in the manual until those of 0.8.0 replaced them. [The figures of 0.
 ## Method
 
 Every node, the software switch and the load ran on one 32-core AMD EPYC virtual machine (family 25) that shares its host. The defaults were on: encryption, synced logs
-and the 1 ms bound. There were 1 million keys, and **memory stood in for the voters' disks**, unless a section says otherwise. [The benchmark](../docs/testing/benchmark.md) checks every answer, and none was wrong.
+and the 1 ms bound. There were 1 million keys, and **memory stood in for the voters' disks**, unless a section says otherwise. The benchmark (`testing/bench/README.md`) checks every answer, and none was wrong.
 
 - **Lag** is `send_to_serve`, from the moment that a write is due at its client until a replica serves it. It is given as p50 / p99, in µs. `apply_to_serve` starts later, when the primary applies the write.
 - **Refused** is the share of reads that replicas refused.

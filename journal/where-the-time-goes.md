@@ -16,7 +16,7 @@ their limits, and much of that is the product's choice of donors. No answer was 
 ## The run
 
 This is release 0.8.0 (`21b4d115`) at the full size: five voters with 8 cores, 60 replicas with 5, and 30 million `trading` keys, which use 13.3 GB. The machines were virtual AMD EPYCs on shared hosts.
-They formed the binary tree of [separate-machines.md](../docs/separate-machines.md), with its timers, a 100 ms bound, TLS, sleeping threads and no checkpoints. The seed was 6101. Each figure is from one run.
+They formed the binary tree of `testing/separate-machines.md`, with its timers, a 100 ms bound, TLS, sleeping threads and no checkpoints. The seed was 6101. Each figure is from one run.
 
 After the load, one writer offered 120,000 writes a second for 275 s, and each plain replica had a reader that offered 334,000 reads. I killed the primary after 58 s, and wiped ten replicas after 98 s.
 

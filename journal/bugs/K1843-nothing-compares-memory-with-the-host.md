@@ -17,7 +17,7 @@ The only test was of the table's tmpfs, where a running table no longer lies, an
 ## Fix
 
 The check and the start add up the table, one more piece for a stop, the shadow, the ring and the program. They refuse if that exceeds the host's memory, or the limit of any control group above the process, in either version.
-The check refuses a voter whose file system is smaller than [the folder's bound](../../docs/reference/formats/folder.md#disk-space) for a full table. A start only logs that, since its table may be far from full, and a refusal would be an outage. Both warn if other files have taken the room, or if the table could be swapped out.
+The check refuses a voter whose file system is smaller than [the folder's bound](../../docs/guide/deploy.md#disk-space) for a full table. A start only logs that, since its table may be far from full, and a refusal would be an outage. Both warn if other files have taken the room, or if the table could be swapped out.
 
 ## Test
 

@@ -1,5 +1,5 @@
 // The frames of binary requests and of their replies, for both ends of a connection.
-// docs/reference/formats/requests.md describes them, and base/resp_sums.hpp their tags.
+// src/base/binary_requests.md describes them, and base/resp_sums.hpp their tags.
 #pragma once
 
 #include "base/resp_sums.hpp"

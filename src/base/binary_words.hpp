@@ -1,4 +1,4 @@
-// A write's clauses in binary, as docs/reference/formats/requests.md describes them. The libraries send this
+// A write's clauses in binary, as src/base/binary_requests.md describes them. The libraries send this
 // form, and a node turns RESP into it, so one reader holds both kinds of request to the same rules.
 //
 // Each function that puts something writes at `at`, and returns where it stopped.

@@ -1,4 +1,4 @@
-// What `tidecast bench` is asked to do. Its --help and docs/testing/benchmark.md explain each.
+// What `tidecast bench` is asked to do. Its --help and testing/bench/README.md explain each.
 #pragma once
 
 #include <filesystem>

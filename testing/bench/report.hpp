@@ -1,4 +1,4 @@
-// A run's results, as JSON and as text. docs/testing/benchmark.md explains each field.
+// A run's results, as JSON and as text. testing/bench/README.md explains each field.
 #pragma once
 
 #include <nlohmann/json.hpp>

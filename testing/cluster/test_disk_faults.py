@@ -29,7 +29,7 @@ def write_some(lab, count=20, size=10, keys=20):
 
 
 def batches(folder):
-    """(segment, offset) of each batch of a log, in order, as docs/reference/formats/folder.md lays them
+    """(segment, offset) of each batch of a log, in order, as src/io/disk/folder.md lays them
     out."""
     found = []
     for segment in sorted(Path(folder).glob("log-*")):
@@ -287,7 +287,7 @@ def test_disk_use_is_bounded_and_what_is_left_restarts_the_cluster(start_lab):
     folders = [node["data"] for node in lab.status()["nodes"]]
     for _ in range(50):
         last = write_some(lab, 20, 100_000)
-        # R + 2A + 4S and eight segments, as docs/reference/formats/folder.md allows, with segments of 2 MiB.
+        # R + 2A + 4S and eight segments, as docs/guide/deploy.md allows, with segments of 2 MiB.
         assert max(map(bytes_in, folders)) <= 6 * MIB + 4 * lab.info(0)["memory_used"] + 16 * MIB
     expected = lab.read(0, *(f"key{i}" for i in range(20)), after=last)[1:]
     for node in lab.status()["nodes"]:

@@ -37,7 +37,8 @@ def section_of(page, title):
 def test_every_link_leads_somewhere():
     sources = [folder for folder in ROOT.iterdir() if not folder.name.startswith(("build", "."))]
     pages = [*ROOT.glob("*.md"), *pages_of(*sources)]
-    assert ROOT / "docs/design/architecture.md" in pages
+    for page in ("docs/design/architecture.md", "src/io/disk/folder.md", "testing/lab/README.md"):
+        assert ROOT / page in pages
     assert not (broken := broken_links(ROOT, pages)), "\n".join(broken)
 
 
@@ -46,6 +47,13 @@ def test_no_link_leaves_the_installed_manual(tmp_path):
         (tmp_path / part).parent.mkdir(parents=True, exist_ok=True)
         (shutil.copytree if (ROOT / part).is_dir() else shutil.copy)(ROOT / part, tmp_path / part)
     assert not (broken := broken_links(tmp_path, pages_of(tmp_path))), "\n".join(broken)
+
+
+def test_every_page_that_the_manual_names_exists():
+    """The installed manual cannot link to a page beside the code, so it gives that page's path."""
+    named = {path for page in [README, *pages_of(ROOT / "docs")]
+             for path in re.findall(r"`((?:src|clients|testing)/[\w/-]+\.md)`", page.read_text())}
+    assert named and not [path for path in named if not (ROOT / path).exists()]
 
 
 def test_missing_files_and_headings_are_found(tmp_path):

@@ -11,7 +11,7 @@
 
 namespace tidecast::sim {
 
-// The names of the invariants, as docs/testing/simulator.md lists them.
+// The names of the invariants, as testing/sim/README.md lists them.
 constexpr std::string_view kDurability = "invariant 1 (acknowledged writes last)";
 constexpr std::string_view kOrder = "invariant 2 (one order, whole writes)";
 constexpr std::string_view kFreshness = "invariant 3 (reads are fresh)";

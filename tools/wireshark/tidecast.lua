@@ -1,4 +1,4 @@
--- Shows the clear header of Tidecast frames (docs/reference/frames.md). Bodies stay encrypted.
+-- Shows the clear header of Tidecast frames (src/io/frame/format.md). Bodies stay encrypted.
 -- usage: tshark -X lua_script:tidecast.lua -r FILE, or copy it to ~/.local/lib/wireshark/plugins/
 
 local ETHER_TYPE = 0x88b5

@@ -1,4 +1,4 @@
-// A saved mirror. See docs/reference/formats/mirror.md.
+// A saved mirror. See clients/cpp/client/mirror_file.md.
 #pragma once
 
 #include <stop_token>

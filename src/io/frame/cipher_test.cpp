@@ -28,7 +28,7 @@ Buffer seal_with_openssl(const Secret& key, std::uint64_t nonce, Bytes clear, By
   return sealed;
 }
 
-// As docs/reference/frames.md gives it.
+// As src/io/frame/format.md gives it.
 Secret key_of_run(const Secret& secret, std::uint64_t nonce) {
   return load<Secret>(seal_with_openssl(secret, nonce >> 20, {}, Secret{}, EVP_aes_256_gcm()).data());
 }

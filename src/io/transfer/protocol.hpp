@@ -1,4 +1,4 @@
-// What the two ends of a catch-up connection say, as docs/reference/formats/snapshot.md describes it. No I/O.
+// What the two ends of a catch-up connection say, as src/state/snapshot/format.md describes it. No I/O.
 #pragma once
 
 #include <optional>

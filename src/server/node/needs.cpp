@@ -60,7 +60,7 @@ std::uint64_t memory_needed(const config::Config& config) {
          std::max(repairs, history_bytes(config)) + kProgram;
 }
 
-// docs/reference/formats/folder.md#disk-space
+// docs/guide/deploy.md#disk-space
 std::uint64_t disk_needed(const config::Config& config) {
   constexpr std::uint64_t kSegments = 512 << 20;
   return config.storage.retain_log.value_or(disk::kLeastDefaultRetention) +

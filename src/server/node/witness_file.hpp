@@ -10,7 +10,7 @@
 namespace tidecast::node {
 
 // Keeps a plain replica's witness beside its `cluster_file`, so that it outlasts a crash and a power cut
-// (docs/reference/formats/folder.md#a-replicas-witness).
+// (src/io/disk/folder.md#a-replicas-witness).
 //
 // Only a thread of its own writes the file. No failure of the disk throws, or holds up the node.
 class WitnessFile {

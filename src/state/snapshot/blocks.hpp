@@ -1,4 +1,4 @@
-// The layout of a snapshot's stream, as docs/reference/formats/snapshot.md describes it.
+// The layout of a snapshot's stream, as src/state/snapshot/format.md describes it.
 #pragma once
 
 #include "base/error.hpp"

@@ -1,4 +1,4 @@
-// The bits of the items in a `writes` record. See docs/reference/formats/changes.md.
+// The bits of the items in a `writes` record. See src/state/writes/format.md.
 #pragma once
 
 #include <cstddef>
