@@ -23,7 +23,17 @@ The heap already reused every free page before it took a new one, so its limit a
 | Twice | 2,134 | 1,083; 733; 781 | 689; 405; 423 | 644; 409; 428 | 662; 448; 460 | 532; 336; 346 |
 | Four times | 2,306 | 854; 805; 810 | 514; 446; 452 | 855; 467; 546 | 711; 480; 502 | 683; 464; 481 |
 
-So twice costs a read about 4%, and a write or a listing about what the noise does. The guess was that a listing would slow in proportion to the ceiling. That holds only for a nearly empty table: in a full one, the misses on the entries outweigh the empty slots.
+On a quiet EPYC, with the three side by side:
+
+| Ceiling | A check | In batches of 64 | A new key | A patch | A listed key |
+|---|---|---|---|---|---|
+| None | 544; 611; 538 | 256; 304; 263 | 381; 374; 378 | 348; 400; 368 | 110; 153; 129 |
+| Twice | 520; 634; 527 | 253; 312; 255 | 381; 386; 375 | 326; 429; 350 | 112; 180; 138 |
+| Four times | 534; 655; 541 | 263; 292; 274 | 394; 397; 385 | 340; 422; 360 | 173; 232; 193 |
+
+So twice costs reads and writes no more than the noise, and a listing about 7%. The guess was that a listing would slow in proportion to the ceiling. In a full table, the misses on the entries outweigh the empty slots.
+
+While one replica [grew under load](../docs/performance.md#restarts-and-growth), the most that another node refused was 0, 2.6 and 3.2 ms, against 2.0, 2.2 and 0 in as long with no growth. They share that machine. Three runs cannot tell those apart, and no primary's growth was timed.
 
 ### What else had to follow
 
@@ -49,8 +59,20 @@ A probe copied 2 GiB between a memfd and a tmpfs with huge pages, on three cores
 | The same, 16 MiB at a time | 0.60 | 1.51 |
 | The same with stores that pass the cache | **0.49** | 1.21 |
 
-A tmpfs file takes one `write` at a time, so threads gain nothing there. A file for each piece is as quick as a mapping, but gives an operator 32 files. Each `MADV_COLLAPSE` waits for a worker on every busy core, so small steps lose although they stay in the cache.
+A tmpfs file takes one `write` at a time, so threads gain nothing there. A file for each piece is as quick as a mapping, but gives an operator 32 files. Small steps back take less CPU and more time, most likely because each `MADV_COLLAPSE` waits for the other cores.
 With a mapping, a program that truncates the file in mid-copy ends the node with SIGBUS. That is as safe as any crash, and the file is read-only even to its owner.
 
 A stop skips all beyond the heap's and the groups' highest pages, where it used to read them to find zeros. The shadow is learnt on every core, and its digest is XXH3 in place of a chain of CRCs. Those three were not timed apart.
 In a profile, the kernel's zeroing of new pages and the copy itself were over four fifths of the node's time, and all of the node's own code under 3%. So what is left falls only with more cores.
+
+## What it gained
+
+`benchmarks/restart.py` ran the old and the new code in turn, on 8 cores of that EPYC. These are seconds for a start and a stop together.
+
+| Keys | Old | New | Old CPU | New CPU |
+|---|---|---|---|---|
+| 4 million | 1.23; 0.73; 0.76 | 0.43; 0.59; 0.42 | 1.5; 1.0; 1.1 | 1.6; 2.6; 1.5 |
+| 30 million | 5.44; 4.95; 4.38 | 2.46; 2.61; 1.85 | 7.9; 7.2; 6.4 | 15.0; 17.8; 12.0 |
+
+The estimate of 11 s for the old code was of a slower machine. The new code takes twice the CPU: a mapped file is zeroed before it is written, and the threads likely wait for memory, since 16 cores gain little over 8. A node with one or two cores may be slower than before, which was not measured.
+On three cores of the busy Xeon, 4 million keys took 3.8, 3.3 and 2.7 s before, 1.7, 1.4 and 1.9 with `pread`, and 1.3, 2.1 and 1.5 with stores that pass the cache. So those stores gained only in the probe, and 30 million keys would miss 4 s there.
