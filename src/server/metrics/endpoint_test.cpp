@@ -17,9 +17,9 @@ using testing::StartsWith;
 class Metrics : public resp::ServerTest {
  protected:
   Metrics() {
-    const Fd listener = listen_on(Address::parse("127.0.0.1:0"));
+    Fd listener = listen_on(Address::parse("127.0.0.1:0"));
     http = local_address(listener.get());
-    config.metrics.listen_fd = listener.get();
+    config.metrics.listen_fd = listener.release();
     endpoint.emplace(config, *node);
   }
 
