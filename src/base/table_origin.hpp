@@ -2,11 +2,15 @@
 // node is down.
 #pragma once
 
+#include <fcntl.h>
+
+#include <array>
 #include <filesystem>
 #include <sstream>
 
 #include "base/clock.hpp"
 #include "base/cluster_id.hpp"
+#include "base/fd.hpp"
 
 namespace tidecast {
 
@@ -36,6 +40,12 @@ struct TableOrigin {
     const TableOrigin origin{parse_cluster_id(cluster).value_or(ClusterId{}),
                              parse_cluster_id(book).value_or(ClusterId{}), node, staleness_us * 1us, era};
     return origin.cluster && origin.book && origin.text() == text ? std::optional(origin) : std::nullopt;
+  }
+  static std::optional<TableOrigin> read(const std::filesystem::path& path) {
+    const Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    std::array<char, 256> text{};
+    const ssize_t size = file ? ::read(file.get(), text.data(), text.size()) : -1;
+    return size > 0 ? parse({text.data(), static_cast<std::size_t>(size)}) : std::nullopt;
   }
 };
 

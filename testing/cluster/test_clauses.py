@@ -143,6 +143,20 @@ def test_a_copy_sent_to_the_next_primary_learns_what_was_skipped_but_no_explanat
     assert "used=10 bound 0" in at(lab, "changes", "--from", first + 3, "--key", KEY).stdout
 
 
+def test_an_if_reaches_into_no_later_command_even_if_its_layout_comes_late(lab):
+    client = open_book(lab)
+
+    def exec_after_declaring(key, count):
+        late = f"IF {count} EXISTS {KEY} PUTFIELDS {key} 2 a 1 b 2 PATCHFIELDS {key} 2 a 3 b 4"
+        queued = client.pipeline([("MULTI",), ("WRITE", *late.split()), ("WRITE", "ADD", KEY, "used", 1)])
+        lab.client().declare(f"{key} a INT b INT")
+        return str([queued[1], *client.pipeline([("EXEC",)])])
+
+    assert "ERR IF 3 has only 2" in exec_after_declaring("first", 3)
+    assert "ERR" not in exec_after_declaring("second", 2)
+    assert used(client) == 8
+
+
 def test_no_branch_takes_a_key_for_missing_during_an_import(lab):
     client = open_book(lab)
     client.call("PUT", "tidecast:import", "loading of a file")
@@ -150,6 +164,12 @@ def test_no_branch_takes_a_key_for_missing_during_an_import(lab):
         assert refused(client, f"IF 1 {guard} none ADD {KEY} used 1") == "GUARD 0 importing"
     write(client, f"IF 1 EXISTS {KEY} ADD {KEY} used 1")
     assert used(client) == 8
+
+
+@pytest.mark.parametrize("seconds", [-1, float("nan"), float("inf"), 4e9])
+def test_python_takes_no_age_that_it_would_have_to_change(seconds):
+    with pytest.raises(ValueError, match="seconds"):
+        Write().recent("mark:now", "value", seconds)
 
 
 def under_a_minute(age):

@@ -73,8 +73,8 @@ def test_every_tool_spills_a_large_book_and_gives_the_same_answers(start_lab, tm
     first, book = book["k1"], {key: "new" + value[3:] for key, value in book.items()}
     files = ("--backup", backup, "--log", archive)
 
-    assert "TMPDIR" in tidecast("export", "-", *files, check=False,
-                                env=os.environ | {"TMPDIR": str(tmp_path / "none")}).stderr
+    no_room = os.environ | {"TMPDIR": str(tmp_path / "none")}
+    assert "TMPDIR" in tidecast("export", "-", *files, check=False, env=no_room).stderr
     assert exported(*files) == book
     assert exported("--server", lab.address(5)) == book
     assert exported("--server", lab.address(5), "--prefix", "k") == book
@@ -82,3 +82,10 @@ def test_every_tool_spills_a_large_book_and_gives_the_same_answers(start_lab, tm
     assert (change["before"], change["after"]) == (first, book["k1"])
     tidecast("restore", backup, "--log", archive, "--data", tmp_path / "new")
     assert lab.converge(last)[1].decode() in tidecast("inspect", tmp_path / "new").stdout
+
+    voter = (lab.primary() + 1) % 5
+    lab.converge(client.call("PUT", "k1", "so that the last write before is shown as committed"))
+    lab.run("stop", voter)
+    unmarked = tidecast("changes", "--log", lab.node(voter)["data"], "--from", last, "--until", last,
+                        check=False, env=no_room)
+    assert (unmarked.returncode, unmarked.stdout) == (1, "") and "TMPDIR" in unmarked.stderr

@@ -1,7 +1,5 @@
 #include "client/neighbours.hpp"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "base/interruptible.hpp"
@@ -21,13 +19,6 @@ constexpr Duration kGrudge = 100ms;
 
 // The thread has something more urgent to do. It passes every handler, since it is no std::exception.
 struct Interrupted {};
-
-std::optional<TableOrigin> read_origin(const std::filesystem::path& path) {
-  const Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  std::array<char, 256> text{};
-  const ssize_t size = file ? ::read(file.get(), text.data(), text.size()) : -1;
-  return size > 0 ? TableOrigin::parse({text.data(), static_cast<std::size_t>(size)}) : std::nullopt;
-}
 
 ClientOptions with_full_path(ClientOptions options) {
   if (!options.tls_ca.empty()) options.tls_ca = std::filesystem::absolute(options.tls_ca);
@@ -133,7 +124,7 @@ void Neighbours::keep_best(bool may_retry) {
 }
 
 bool Neighbours::follow_origin() {
-  const std::optional<TableOrigin> origin = read_origin(origin_file_);
+  const std::optional<TableOrigin> origin = TableOrigin::read(origin_file_);
   if (!origin && !cluster_)
     set_trouble(fmt::format("{} does not say whose the table is: its node writes that once it has joined",
                             origin_file_.string()));

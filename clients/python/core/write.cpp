@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "classes.hpp"
 
 namespace tidecast::python {
@@ -47,10 +49,14 @@ Write& add_key_over(Write& write, std::string_view key, const Place& field, std:
   return write.add_key(key, field.word, source, source_field.word, times, over, over_field.word);
 }
 
-// Elsewhere None is for ever, but here it must not switch a guard off.
+// Unlike a timeout, an age is never None or clamped, which would switch its guard off or always fail it.
 Write& recent(Write& write, std::string_view key, const Place& field, PyObject* seconds) {
-  if (seconds == Py_None) raise(PyExc_TypeError, "recent() needs a number of seconds");
-  return write.recent(key, field.word, Arguments().as<std::chrono::microseconds>(seconds));
+  constexpr double kMostSeconds = 3e9;
+  const double age = PyFloat_AsDouble(seconds);
+  if (PyErr_Occurred()) throw Raised();
+  if (std::isnan(age) || age < 0 || age > kMostSeconds)
+    raise(PyExc_ValueError, "recent() needs from 0 to 3e9 seconds");
+  return write.recent(key, field.word, std::chrono::microseconds(std::llround(age * 1e6)));
 }
 
 PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* named) {

@@ -59,6 +59,8 @@ Replayed replay(const std::filesystem::path& path, disk::Contents& voter) try {
     if (!table.apply(record)) Book::fail_to_fit(record);
   });
   return {writes::left_out_of(table.table()), {layouts_in(table), point.sequence}};
+} catch (const snapshot::TableError&) {
+  throw;  // The folder is not at fault, so another try can mark every misfit.
 } catch (const std::runtime_error& error) {
   say("the folder does not load, so only the misfits that its voter noted are marked: {}\n", error.what());
   return {.misfits = disk::noted_misfits(path)};

@@ -59,7 +59,7 @@ auto SnapshotFile::blaming_file(Read read) {
   } catch (const LaterFormat&) {
     throw;
   } catch (const snapshot::TableError& error) {
-    fail("cannot load {}: {}", path_.string(), error.what());
+    throw snapshot::TableError(fmt::format("cannot load {}: {}", path_.string(), error.what()));
   } catch (const Error& error) {
     throw wal::Damage(path_, error.what());
   }

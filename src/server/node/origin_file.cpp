@@ -8,8 +8,14 @@
 
 namespace tidecast::node {
 
-void OriginFile::keep(const TableOrigin& origin) {
-  if (!origin.cluster || !origin.book || (origin == written_ && ::access(file_.c_str(), F_OK) == 0)) return;
+void OriginFile::keep(TableOrigin origin) {
+  if (!origin.cluster || !origin.book) return;
+  // An emptied voter has no era until it has loaded a snapshot, and its readers need other nodes meanwhile.
+  if (origin.era == 0) {
+    const std::optional<TableOrigin> last = TableOrigin::read(file_);
+    if (last && last->cluster == origin.cluster && last->book == origin.book) origin.era = last->era;
+  }
+  if (origin == written_ && ::access(file_.c_str(), F_OK) == 0) return;
   const std::string text = origin.text(), draft = file_.string() + ".new";
   ::unlink(draft.c_str());
   const Fd file = create_for_owner(draft, O_WRONLY | O_EXCL);

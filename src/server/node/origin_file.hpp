@@ -10,7 +10,7 @@ class OriginFile {
   explicit OriginFile(const std::filesystem::path& table) : file_(TableOrigin::file_of(table)) {}
 
   // Call it now and then. It never throws, and tries again the next time.
-  void keep(const TableOrigin& origin);
+  void keep(TableOrigin origin);
 
  private:
   std::filesystem::path file_;

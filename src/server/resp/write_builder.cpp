@@ -103,7 +103,7 @@ class WriteBuilder::Build {
   [[gnu::always_inline]] Bytes run(const binary::Head* head) {
     while (!words_.is_at_end()) take_clause();
     std::byte* const room = builder_.room_.get();
-    if (tally_.branches > 0 && rules_.refusal().empty()) [[unlikely]]
+    if (tally_.branches > 0) [[unlikely]]
       resolve_branches({room, encoder_.end()});
     if (lacks_book_) mark_lack_of_book(room);
     const std::uint64_t hash = head || hashes_words_ ? binary::hash_of(body_) : 0;
@@ -302,7 +302,10 @@ class WriteBuilder::Build {
   [[gnu::always_inline]] void add_typed(Verb verb, std::string_view key, std::size_t count) {
     hashes_words_ = true;
     admit({.verb = verb, .key = key});
+    const std::byte* const before = encoder_.end();
     encoder_ = rules_.add(verb, key, std::span(builder_.fields_).first(count), encoder_, tally_);
+    if (encoder_.end() == before) [[unlikely]]
+      encoder_.add({.verb = verb});  // The layouts have refused it, but an IF still counts it.
   }
 
   // A numbered write may be a copy of one that an earlier release applied, which only the sequencer can tell.

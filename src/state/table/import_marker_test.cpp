@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/test_open_bug.hpp"
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
 
@@ -52,6 +53,15 @@ TEST_F(ImportTest, OneOfAPrefixHoldsUpNoOtherKey) {
   reader.set_patience(0s);
   const_cast<std::byte&>(table.find(user(kImportKey)).value().value[29]) ^= std::byte{1};
   EXPECT_EQ(reader.read({"lid"}).reason, "damaged");
+}
+
+TEST_F(ImportTest, TheNextWriteOfAPrefixsImportHoldsUpNoOtherKey) {
+  reader.set_patience(0s);
+  write(kImportKey, "loading run=00000001 prefix=6c69 rows=1");
+  const std::string_view next = "loading run=00000001 prefix=6c69 rows=2";
+  ASSERT_TRUE(table.put(user(kImportKey), to_bytes(next), table.applied().next()));
+  EXPECT_TRUE(reader.read({"limit"}));
+  expect_open_bug("K1903", [&] { EXPECT_TRUE(reader.read({"halt"})); });
 }
 
 TEST_F(ImportTest, APrefixThatCannotBeReadStandsForEveryKey) {
