@@ -161,7 +161,7 @@ def test_a_witness_s_readers_do_not_fall_back_to_them(lab):
     lab.run("partition", 5)
     lab.run("start", "voters")
     lab.run("wait", "voters")
-    eventually(lambda: balance(early) or "lack acknowledged" in early.trouble, 10)
+    assert eventually(lambda: balance(early) or "lack acknowledged" in early.trouble, 10) is True
     assert balance(early) is None, "even before its node can know"
     lab.run("heal")
     eventually(lambda: lab.info(0) and is_the_replica_named(lab))
