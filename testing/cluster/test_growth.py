@@ -3,11 +3,14 @@ import json
 import os
 import re
 import signal
+import sys
 import tomllib
 from pathlib import Path
 
+import pytest
+
 from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, appliers
-from harness import NEEDS_ROOT, eventually, tidecast
+from harness import NEEDS_ROOT, PYTHON_LIBRARY, eventually, open_bug, run, tidecast
 from load import Load
 from operating import BRISK, status
 from test_capacity import MIB, put_all, raise_capacity
@@ -93,6 +96,25 @@ def test_a_reload_that_cannot_grow_leaves_the_old_size(start_lab):
     eventually(lambda: "only a restart lowers it" in lab.log(5))
     assert lab.info(5)["memory_reserved"] == 8 * MIB
     lab.converge(lab.client().call("PUT", "key", "value"))
+
+
+def bytes_of_table(pid):
+    pieces = [fd for fd in Path(f"/proc/{pid}/fd").iterdir() if "tidecast-table" in os.path.realpath(fd)]
+    return sum(piece.stat().st_blocks * 512 for piece in pieces)
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("steps", ["lock(); reader = Reader(table)", "reader = Reader(table); lock()"],
+                         ids=["before", "after"])
+def test_a_reader_that_locks_its_memory_takes_none_of_the_unused_ceiling(start_lab, steps):
+    node = start_lab(5, memory="4MiB", settings={"5:memory_ceiling": "64MiB"}).node(5)
+    before = bytes_of_table(node["pid"])
+    program = ("import ctypes, sys; from tidecast import Reader; table = sys.argv[1]; "
+               f"lock = lambda: print(ctypes.CDLL(None).mlockall(3)); {steps}")  # MCL_CURRENT | MCL_FUTURE
+    locked = run(sys.executable, "-c", program, node["table"], env={"PYTHONPATH": PYTHON_LIBRARY})
+    after = bytes_of_table(node["pid"])
+    with open_bug("K1940", shows=steps.endswith("lock()") and locked.stdout == "0\n"):
+        assert 0 < before == after
 
 
 @NEEDS_ROOT

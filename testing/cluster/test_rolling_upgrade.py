@@ -1,5 +1,6 @@
 """This release beside the next one that scripts/next-release builds, as guide/upgrade.md has them."""
 import os
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +14,7 @@ from operating import BRISK, status
 from resp_client import ReplyError
 from test_archive import Archiver
 from test_power_cut import disk  # noqa: F401 (a fixture)
+from test_restore import lose_voters
 from test_sites import PROMOTE, put_at_both, refusal, site, start_sites  # noqa: F401 (a fixture)
 from tidecast import Reader
 
@@ -208,6 +210,75 @@ def test_this_release_refuses_all_that_has_the_next_format_and_harms_none_of_it(
 
     cluster.install(NEXT, [4, 6])
     lab.converge(number)
+
+
+def test_this_release_leaves_a_folder_alone_whose_log_ends_with_the_upgrade(cluster):
+    cluster.lab.may_fail.add(4)
+    cluster.install_at_once(NEXT)
+    cluster.finish()
+    folder = cluster.entries[4]["data"]
+
+    def is_stopped_with_the_upgrade():
+        cluster.run("stop", 4)
+        if "format version 8" in tidecast("inspect", folder, check=False).stderr:
+            return True
+        cluster.run("start", 4)
+
+    eventually(is_stopped_with_the_upgrade)
+    before = contents(folder)
+    cluster.run("start", 4, "--program", THIS, check=False)
+    eventually(lambda: cluster.lab.node(4)["ended"] == "exit 1")
+    assert [name for name, held in contents(folder).items() if held != before.get(name)] == []
+
+
+@pytest.mark.parametrize("voters", [THIS, NEXT], ids=["this", "next"])
+def test_a_kept_table_brings_no_later_format_into_a_restored_cluster(cluster, voters, tmp_path):
+    lab = cluster.lab
+    cluster.install_at_once(NEXT)
+    lab.converge(eventually(lambda: lab.client().call("PUT", "k", "before")))
+    eventually(lambda: tidecast("backup", tmp_path / "backup", "--server", lab.address(5),
+                                check=False).returncode == 0)
+    cluster.finish()
+    lab.converge(eventually(lambda: lab.client().call("PUT", "k", "after")))
+
+    cluster.run("stop", "replicas")
+    first, *others = lose_voters(lab, tmp_path / "aside")
+    tidecast("restore", tmp_path / "backup", "--data", first, program=[voters])
+    for folder in others:
+        tidecast("init", "--data", folder, program=[voters])
+    cluster.run("start", "voters", "--program", voters)
+    for replica, program in ((6, NEXT), (5, THIS)):
+        Path(cluster.entries[replica]["table"] + ".cluster").unlink()
+        cluster.run("start", replica, "--program", program)
+        eventually(lambda: lab.log(replica).count("is a member of cluster") == 3)
+        assert cluster.formats() == {7}
+        assert lab.read(replica, "k")[1] == b"before"
+    assert "the kept table is another cluster's" in lab.log(6)
+    cluster.assert_all_was_understood()
+
+
+def test_a_witness_stops_voters_that_were_all_put_back_to_before_the_upgrade(cluster, tmp_path):
+    lab = cluster.lab
+    lab.converge(eventually(lambda: lab.client().call("PUT", "k", "before")))
+    cluster.run("stop", "all")
+    for voter in VOTERS:
+        shutil.copytree(cluster.entries[voter]["data"], tmp_path / f"old-{voter}")
+    cluster.run("start", "all", "--program", NEXT)
+    cluster.await_serving()
+    cluster.finish()
+    lab.converge(eventually(lambda: lab.client().call("PUT", "k", "after")))
+
+    for voter, folder in enumerate(lose_voters(lab, tmp_path / "aside")):
+        shutil.move(tmp_path / f"old-{voter}", folder)
+    eventually(lambda: not any(cluster.counts("serving", cluster.replicas).values()))
+    cluster.run("start", "voters", "--program", THIS)
+
+    def outcome():
+        if any(cluster.counts("serving", VOTERS).values()):
+            return "served"
+        return any("all the voters lack" in lab.log(voter) for voter in VOTERS) and "stopped"
+
+    assert eventually(outcome) == "stopped"
 
 
 def test_a_local_reader_of_the_other_release_says_so_and_falls_back(cluster):

@@ -83,6 +83,7 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
   }
   Replay replay(table, ring, start, folder.path().string(), misfits);
   contents.for_each_record(start.position, [&](const log::Record& record) { replay.add(record); });
+  replay.end().gate.expect_known();  // Before the start has changed any file.
   log::Recovered recovered = replay.finish(contents.promise);
   if (resumes) recovered.kept_proof = kept->proven;
   return recovered;

@@ -26,6 +26,7 @@ class Replay {
 
   // The next record. Throws if it does not follow, or if the table or the ring is too small.
   void add(const log::Record& record);
+  const log::Point& end() const { return end_; }
   log::Recovered finish(const log::Promise& saved) const;
 
  private:
