@@ -3,7 +3,7 @@ install(TARGETS tidecast tidecast-testing RUNTIME DESTINATION bin)
 install(TARGETS lab-machine LIBRARY DESTINATION lib/tidecast)
 install(FILES tidecast.service tidecast.slice tidecast-archive.service run-tidecast.mount DESTINATION lib/systemd/system)
 install(FILES 60-tidecast.rules DESTINATION lib/udev/rules.d)
-install(FILES node.toml xdp.conf alerts.yml ${PROJECT_SOURCE_DIR}/tools/wireshark/tidecast.lua
+install(FILES node.toml xdp.conf alerts.yml dashboard.json ${PROJECT_SOURCE_DIR}/tools/wireshark/tidecast.lua
   DESTINATION share/tidecast)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python/tidecast DESTINATION lib/python3/dist-packages

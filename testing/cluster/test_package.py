@@ -40,7 +40,7 @@ def root():
 
 def test_it_holds_every_part_and_names_its_libraries(root):
     for part in ["include/tidecast/reader.hpp", "lib/**/libtidecast.a", "lib/**/tidecast-config.cmake",
-                 "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml",
+                 "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml", "share/tidecast/dashboard.json",
                  "share/doc/tidecast/docs/reference/commands.md"]:
         assert list(root.glob(f"usr/{part}")), part
     assert re.search(r"(?m)^Depends: .*libssl3.*libxdp1", (root / "DEBIAN/control").read_text())
