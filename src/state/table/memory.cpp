@@ -44,7 +44,7 @@ void map_over(const Addresses& addresses, const Fd& file, int protection, const 
 }
 
 // Whole pages. The thread sanitizer would take several times the table's memory to watch this.
-[[gnu::no_sanitize("thread")]] void copy_past_the_cache(const std::byte* from, MutableBytes to) {
+[[gnu::no_sanitize_thread]] void copy_past_the_cache(const std::byte* from, MutableBytes to) {
   for (std::size_t at = 0; at < to.size(); at += sizeof(__m256i)) {
     _mm256_stream_si256(reinterpret_cast<__m256i*>(&to[at]),
                         _mm256_load_si256(reinterpret_cast<const __m256i*>(from + at)));
