@@ -62,7 +62,10 @@ bool ApplierQueue::pop() {
   if (popped_ == seen_applied_ && is_busy()) seen_applied_ = applied_.load(std::memory_order_acquire);
   if (popped_ == seen_applied_) return false;
   table::Totals totals;
-  for (const Member& member : working()) totals = totals + member.totals[popped_ % kSlots];
+  for (const Member& member : members_) {  // Finding the end of working() would cost 29 instructions.
+    if (member.share == appliers()) break;
+    totals = totals + member.totals[popped_ % kSlots];
+  }
   table_.publisher().on_shown(slots_[popped_++ % kSlots].record.header.last(), totals);
   return true;
 }
