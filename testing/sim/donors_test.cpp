@@ -13,7 +13,7 @@ class ChoiceOfDonors : public Directed {
     start();
     trial->stop_writing();
     run(5);
-    for (std::uint8_t key = 0; key < kKeys.size(); key++) {
+    for (std::uint8_t key = 0; key < static_cast<std::uint8_t>(kKeys.size()); key++) {
       const auto batch = submit({.steps = {{writes::Verb::put, key, {.size = 40'000, .fill = 'x'}}}});
       run_until([&] { return batch->state == Batch::State::answered; });
     }

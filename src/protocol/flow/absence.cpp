@@ -23,7 +23,7 @@ void Absence::end_round(Instant now, std::optional<double> link, std::size_t pla
   if (std::ranges::count_if(replicas_, is_missed) <= few &&
       std::ranges::count_if(replicas_, is_present) > few)
     return;
-  for (NodeId node = kVoters; node < replicas_.size(); ++node) {
+  for (NodeId node = kVoters; node < static_cast<NodeId>(replicas_.size()); ++node) {
     const Replica& replica = replicas_[node];
     if (!is_missed(replica) || std::ranges::count(loads, node, &Load::node) != 0) continue;
     cover<"flow: the links of replicas that have stopped still count">();
