@@ -10,7 +10,10 @@ ALLOWED = (
     "it has one thread, and would take",  # Under a sanitizer. The plain build runs these.
     "the sanitizer's own thread rules out a new user namespace",
     "it puts signals off",  # The thread sanitizer does. The plain build runs that test.
+    "it allows no thread in a forked child",  # Likewise.
+    "it locks no memory",  # The address sanitizer. Likewise.
     "no 802.1Q",  # Some kernels lack it.
+    "it needs a real-time policy",  # Some control groups give none.
     "these clients need npm and Node.js 20",
 )
 

@@ -26,7 +26,8 @@ def test_loss_catch_up_checkpoints_and_fail_over(start_lab, link):
         for verb in ("wipe", "start"):
             cluster.run(verb, 6)
         load.await_reads()
-        assert lab.info(5)["log_catchups"] + lab.info(5)["snapshot_catchups"] >= 1
+        # A node that has lost many frames serves before its transfer ends, and only then does that count.
+        eventually(lambda: lab.info(5)["log_catchups"] + lab.info(5)["snapshot_catchups"] >= 1)
         assert lab.info(6)["snapshot_catchups"] >= 1
         eventually(lambda: lab.info(1)["checkpoints"] >= 1)
 

@@ -42,7 +42,9 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4);
   const std::uint64_t missing = backlog.gaps.missing_under(log.committed());
   if (can_nack && !backlog.is_lossy && missing <= most / (is_fetching ? kMostRepaired / kLeftToNacks : 1)) {
-    context_.counters.log_catchups += is_fetching;
+    // A transfer also ends well when it reaches the frames that were kept.
+    const bool has_fetched = tries_.has_begun && tries_.failures == 0 && !tries_.was_slow;
+    context_.counters.log_catchups += is_fetching || (state_ == State::far && has_fetched);
     if (state_ != State::near) reset();
     return Source::nacks;
   }
