@@ -139,6 +139,19 @@ The first sequencer's profile has 22% in evaluating, 11% in routing and findings
 
 Larger batches and a closer among five are the ones to time again. The replica refused 1.7 to 31% of reads in these floods.
 
+They were timed again at `fe33682`, in turns on a quiet EPYC. The variant has 48 batches of 16 KiB. Cells are three runs, in million writes a second, and no answer was wrong.
+
+| Case | Today | The variant | With a closer among five |
+|---|---|---|---|
+| `one-primary`, 3 million keys, floods of 7 s | 0.48, 1.89, 2.98, 2.99, 3.00, 3.21 | 3.47, 3.26, 3.52 | 3.14, 3.62, 3.55 |
+| `eight`, the first flood | 1.35, 1.51, 1.33 | 1.38, 1.62, 1.53 | |
+| `one-primary`, 30 million keys, 3 million offered for 60 s | Timed out, 2.82, 2.95 | 2.86, 3.00, 2.90 | |
+| Reads refused in those, % | No figure, 0.55, 6.6 | 6.8, 0.76, 0.28 | |
+
+The first cell has six runs, and the two slow ones and the one that timed out were their machine's first.
+**The variant gains about 14% on the small table, and the large one answers nearly 3 million for a minute with either. No run held,** since each refused over 0.1% of reads.
+The variant is not yet taken: it triples the queue that a kill switch waits behind in a flood, and that wait was not measured.
+
 **The long runs** had a quiet host, five sequencers in `one-primary`, and two to four checkpoints each.
 
 | Group, keys, seconds | Offered, answered | Refused, % | First sequencer | Node | Client threads | Busiest applier | Waited for a checkpoint, % |
