@@ -171,3 +171,11 @@ New cuts follow a backup, an export, an archiver's report and a mirror's save. A
 It now also waits for the live site's warning. The failure did not come again in ten runs before that change.
 
 In the same run, `Overload.OfManyClausesClosesNoConnection` had connections closed under the thread sanitizer, at a low priority. It passed at a high one. That its 400 writers starved, and so passed for stalled clients, is a guess.
+
+## A socket that was readable too soon
+
+`Sender.KeepsTheOrderWhicheverThreadSends` once called a frame lost after 0.2 s, though it waits for 5. So the socket was readable and its next slot was empty. By reading, that happens while two cores deliver at once, since the kernel polls only the newest slot. The test now looks again until its 5 s are over.
+
+`test_loss_catch_up_checkpoints_and_fail_over` once found no catch-up counted, on a node whose log showed the transfer. It did not come again in 24 runs. By reading, there were two ways: a transfer that ended at the kept frames was never counted, and a lossy node serves before its transfer ends. The first is now counted, and the test waits for the second.
+
+`Overload.OfLargeValuesClosesNoConnection` failed under the thread sanitizer as its neighbour had, again on a host with three threads for each core. It is still untraced.

@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "base/clock.hpp"
 #include "base/error.hpp"
 #include "link/link.hpp"
 
@@ -72,7 +73,10 @@ inline bool readable(const Link& link, int wait_ms) {
 // Empty if none comes.
 inline Buffer next_frame(Link& link) {
   Bytes frame = link.receive();
-  if (frame.empty() && readable(link, 5000)) frame = link.receive();
+  // A packet socket is readable once its newest frame is, while another core may still be copying an older.
+  for (const Instant limit = Clock::now() + 5s;
+       frame.empty() && Clock::now() < limit && readable(link, 5000);)
+    frame = link.receive();
   return {frame.begin(), frame.end()};
 }
 
