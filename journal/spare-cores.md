@@ -74,3 +74,16 @@ So a node now gives the cores back once it serves, unless it keeps falling behin
 - The node's thread applies nothing while it has help, and is a third idle. With a share of its own, one spare core would be worth more.
 - A trial is as strict for a node that refuses as for one that serves.
 - `yield` does not reach a thread of another control group. On a host with no idle core, a trial that begins by chance at a tick can take one slice from such a thread.
+
+## With side-by-side fetching
+
+`1c94914` and `3772ae7` ran in turns on an EPYC whose host withheld 0.2 to 1.8%. `benchmarks/targets pause` has 16 replicas in an overload, and a cell is the median of five pauses in each of three labs.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| Serving after, ms | 778, 759, 900 | 579, 829, 435 | 600 |
+| Writers kept, % | 100, 98, 88 | 93, 83, 92 | 95 |
+| `apply_to_serve` at p99 meanwhile, µs | 430, 438, 332 | 2,048, 295, 319 | Unchanged |
+| `eight`, million writes a second | 1.21, 1.16, 1.25 | 1.16, 1.34, 1.24 | 1.8 |
+
+**No lab met both goals.** The replica returned sooner in two labs of three, and writers kept less in two. The lag of 2 ms was in the lab whose host withheld the most.
