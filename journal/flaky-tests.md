@@ -179,3 +179,5 @@ In the same run, `Overload.OfManyClausesClosesNoConnection` had connections clos
 `test_loss_catch_up_checkpoints_and_fail_over` once found no catch-up counted, on a node whose log showed the transfer. It did not come again in 24 runs. By reading, there were two ways: a transfer that ended at the kept frames was never counted, and a lossy node serves before its transfer ends. The first is now counted, and the test waits for the second.
 
 `Overload.OfLargeValuesClosesNoConnection` failed under the thread sanitizer as its neighbour had, again on a host with three threads for each core. It is still untraced.
+
+`test_a_writer_is_told_that_the_disks_are_full` once asked `status` a single time, and found no full disk named. A sample showed the flag steady on all five for 15 s. My guess is that the asked voter still had room, and had yet to hear the others, who report seldom when there is no primary. The test now waits for the warning.

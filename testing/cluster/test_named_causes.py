@@ -42,6 +42,6 @@ def test_a_writer_is_told_that_the_disks_are_full(start_lab):
             for key in range(600):
                 client.write(Write().put(str(key), os.urandom(100_000)))
     eventually(lambda: all(node["role"] != "primary" for node in lab.status()["nodes"]))
-    assert any("its disk is full" in text for text in status(lab, 0)["warnings"])
+    eventually(lambda: any("its disk is full" in text for text in status(lab, 0)["warnings"]))
     refused = tidecast("write", "--server", lab.address(0), "--timeout", "3s", "PUT", "k", "v", check=False)
     assert refused.returncode != 0 and "the disk is full on voters" in refused.stderr
