@@ -38,7 +38,7 @@ struct ClientOptions {
   std::chrono::milliseconds read_timeout{50};
   // Only for a FallbackReader: how long a read may take in all.
   std::chrono::milliseconds fallback_timeout{10};
-  // As Reader::set_max_age(), for reads from nodes.
+  // For reads from nodes. Reader::set_max_age() says what it gains, and why it is off.
   std::chrono::microseconds max_age{0};
 };
 

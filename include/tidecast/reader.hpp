@@ -221,7 +221,9 @@ class Reader : public ReadForms<Reader> {
   // How long a read may spin for freshness, or for its number, before it is refused. The default is 1 ms.
   // Even with none, a read waits up to 1 ms for a write that is being applied to its keys.
   void set_patience(std::chrono::microseconds patience);
-  // A read whose Reading::age_us would be greater counts as stale. The default is zero, which sets no limit.
+  // A read whose Reading::age_us would be greater counts as stale. The default is zero, which sets no limit,
+  // since a limit refuses reads while the primary is silent. Set one if a check must rather be refused than
+  // miss a write that waits for that primary. See journal/voters-word.md.
   void set_max_age(std::chrono::microseconds age);
 
  private:
