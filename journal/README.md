@@ -211,3 +211,4 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [outside-check-of-0.9.0-fields.md](outside-check-of-0.9.0-fields.md) | Do layouts, tickets and the Python binding hold, and are the changed tests as strict? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
 | [where-the-time-goes.md](where-the-time-goes.md) | How far is each phase of the full-size job from the hardware's limit, and why? |
+| [full-size.md](full-size.md) | What does 0.9.0 do with 64 followers of 30 million keys, beside 0.8.0? |
