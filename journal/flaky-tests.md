@@ -178,6 +178,15 @@ In the same run, `Overload.OfManyClausesClosesNoConnection` had connections clos
 
 `test_loss_catch_up_checkpoints_and_fail_over` once found no catch-up counted, on a node whose log showed the transfer. It did not come again in 24 runs. By reading, there were two ways: a transfer that ended at the kept frames was never counted, and a lossy node serves before its transfer ends. The first is now counted, and the test waits for the second.
 
-`Overload.OfLargeValuesClosesNoConnection` failed under the thread sanitizer as its neighbour had, again on a host with three threads for each core. It is still untraced.
+`Overload.OfLargeValuesClosesNoConnection` failed under the thread sanitizer as its neighbour had, again on a host with three threads for each core. The next section has the cause.
 
 `test_a_writer_is_told_that_the_disks_are_full` once asked `status` a single time, and found no full disk named. A sample showed the flag steady on all five for 15 s. My guess is that the asked voter still had room, and had yet to hear the others, who report seldom when there is no primary. The test now waits for the warning.
+
+## Two failures under the sanitizers
+
+**The overloads closed no connection.** Six copies of `Overload.OfLargeValuesClosesNoConnection` on two busy cores all failed under the thread sanitizer, and a trace showed that the server had evicted nobody. The test's client said `<closed>` when its own 20 s ran out.
+A reply waits for the whole crowd's work, which takes 10 to 26 s under that sanitizer on quiet cores. So the earlier guess, that starved writers passed for hoarders, was wrong, and so was a second one, that a slow node gets its clients blamed: a node that took 50 ms for each batch closed nobody.
+The client now says `<timed out>`, so no test can take a silent server for one that closed the connection. It waits 200 s under a sanitizer, and still 20 s without one.
+
+**`StalledWriter` stopped a thread that had not started.** It hung once under the address sanitizer. Its 27 s were just its wait, so it had hung at one of its first tries. A loop of the first three tries hung once in about 1,700 runs.
+The stacks showed both threads still starting, inside the sanitizer's allocator, and the stopped one held its lock. The test now waits until both run, with the same tries and limits.

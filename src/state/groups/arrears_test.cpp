@@ -1,4 +1,5 @@
 #include <csignal>
+#include <latch>
 #include <thread>
 
 #include "groups/test_book.hpp"
@@ -44,7 +45,10 @@ TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
   const auto await = [](const std::atomic<bool>& flag, bool value) {
     while (flag != value) usleep(20);
   };
+  // Under the address sanitizer, threads that start share a lock, so none may be stopped before both run.
+  std::latch running(3);
   std::jthread writer([&](const std::stop_token& stop) {
+    running.count_down();
     for (int count = 0; !stop.stop_requested(); ++count) {
       // Account 2 has no arrears at first, so its changes take blocks of the pool beside those of account 1.
       const std::string key = position(1 + count / 2000 % 2, count % 1000);
@@ -56,6 +60,7 @@ TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
   std::atomic<bool> wants_turns = false;
   Duration took{};  // The last turns, without the wait for their thread to wake.
   std::jthread node([&](const std::stop_token& stop) {
+    running.count_down();
     for (; !stop.stop_requested(); usleep(20)) {
       if (!wants_turns) continue;
       const Instant began = Clock::now();
@@ -64,6 +69,7 @@ TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
       wants_turns = false;
     }
   });
+  running.arrive_and_wait();
   for (int tries = 0; tries < 5000; ++tries) {
     is_held = true;
     pthread_kill(writer.native_handle(), SIGUSR1);
