@@ -1,4 +1,4 @@
-// The operator's side of layouts. See docs/reference/data-tools.md.
+// The operator's side of layouts. See docs/guide/layouts.md.
 #include <fmt/ranges.h>
 
 #include "base/say.hpp"
