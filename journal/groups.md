@@ -98,11 +98,32 @@ The finished code (380310c3) and the code before it (ec2b4eb6) then ran `groups_
 In one full run of `benchmarks/find.py` there, a replica loaded 30 million keys in 8.8 s without patterns, and in **49.3 s with both, against 85.9 s** on an earlier day.
 That is still 0.7 µs for each key and pattern, all on one thread. Merging on other threads is the next step, and was not built.
 
-[The guide](../docs/guide/find.md#how-long-a-find-takes) has that run's finds. The host was calm, the writes held 500,000 a second, and no answer was wrong or refused.
+[The tables below](#the-full-run) have that run's finds. The host was calm, the writes held 500,000 a second, and no answer was wrong or refused.
 C++ and C met both local aims, and Java and Python only that for holders. Over RESP, only C met the aim for positions, with 193 µs against the 210 of C++, which runs the same code.
 No library met the aim for holders over RESP at p99, and only C++ at the median. So the two runs put RESP at the edge of its aims, on either side.
 
 A review planted three faults in the batches: an end that skips trees which were settled before, groups that can be read during a load, and a sort that reorders one key's changes. The unit tests caught each.
+
+## The full run
+
+These figures are for keys like `pos:0000042:010007`, on an EPYC of family 25, from the benchmarks (`testing/bench/README.md`):
+
+| | No pattern | One | Two |
+|---|---|---|---|
+| Memory for each key that matches | 0 | 12.6 bytes | 25.2 bytes |
+| Creating a key in the table, on one thread | 0.3 µs | 1.0 µs | 1.7 µs |
+| An empty replica's load of 30 million keys | 9 s | Not measured | 49 s |
+
+This is one run of `benchmarks/find.py` on the same machine, among 30 million keys with values of 64 bytes, and beside 500,000 writes a second. Each cell is the median and the 99th percentile.
+
+| Library | 30 positions, locally (µs) | Over RESP (µs) | 100,000 holders, locally (ms) | Over RESP (ms) |
+|---|---|---|---|---|
+| C++ | 11 / 14 | 91 / 210 | 41 / 46 | 82 / 162 |
+| C | 7 / 12 | 91 / 193 | 26 / 31 | 106 / 115 |
+| Java | 23 / 69 | 87 / 208 | 71 / 72 | 111 / 117 |
+| Python | 24 / 73 | 227 / 451 | 53 / 80 | 225 / 227 |
+
+Each figure for holders rests on 6 to 45 finds, so its 99th percentile is the slowest of those.
 
 ## What the tests missed at first
 
