@@ -12,7 +12,7 @@ import pytest
 from harness import eventually
 from relay import Relay
 from sums import forged, is_number, untagged
-from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write
+from tidecast import Client, Error, Fenced, InDoubt, NotApplied, Refused, Status, Unavailable, Write
 
 
 @pytest.fixture
@@ -104,6 +104,31 @@ def test_a_claim_that_is_sent_again_costs_the_last_holder_no_outcome(relayed, re
     assert newer.last_request() == 1
     outcome = older.next()
     assert outcome and newer.sequence == outcome.sequence + 1
+
+
+def test_a_refusal_is_in_doubt_while_a_lost_connection_may_deliver_its_number(relayed, relay):
+    client = connect(relay.address)
+    fill = Write().put("a", bytes(200_000))
+    for index in range(50):
+        if not next(client.write_all([Write().put(f"k{index}", bytes(200_000))])):
+            break
+    muted = []
+
+    def lose_the_refusal(link, data):
+        if b"FULL" in data and not muted:
+            muted.append(link)
+        return None if link in muted else data
+
+    relay.on_reply = lose_the_refusal
+    client.submit(fill)
+    client.submit(Write())
+    client.flush()
+    eventually(lambda: muted)
+    client.close()
+    assert [client.next().status for _ in range(2)] == [Status.UNKNOWN] * 2
+    with pytest.raises(NotApplied, match="FULL"):  # The client has fenced those copies.
+        client.write(fill)
+    assert client.write(Write().remove("k0")) < client.write(fill)
 
 
 def test_a_write_that_was_given_up_is_not_applied_over_a_later_one(relayed, relay):

@@ -54,22 +54,6 @@ def test_nothing_overtakes_a_write_that_was_full_or_rejected(start_lab):
     assert client.read("k0", "k1").values == [bytes(2000), None]
 
 
-def test_a_refusal_is_in_doubt_while_a_lost_connection_may_deliver_its_number(start_lab):
-    client = connect(start_lab(4, memory="4MiB"), 1)
-    fill = Write().put("a", bytes(200_000))
-    for index in range(50):
-        if not next(client.write_all([Write().put(f"k{index}", bytes(200_000))])):
-            break
-    client.submit(fill)
-    client.submit(Write())
-    client.flush()
-    client.close()
-    assert [client.next().status for _ in range(2)] == [Status.UNKNOWN] * 2
-    with pytest.raises(NotApplied, match="FULL"):  # The client has fenced those copies.
-        client.write(fill)
-    assert client.write(Write().remove("k0")) < client.write(fill)
-
-
 def test_reads_carry_the_last_write_and_move_off_a_replica_that_refuses(lab):
     client, stubborn = connect(lab, 6, 5, patience=0.5), connect(lab, 6, 5, read_tries=1, patience=0)
     lab.run("partition", 6)
