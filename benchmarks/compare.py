@@ -22,7 +22,7 @@ class Comparison:
     def __init__(self, options: argparse.Namespace):
         self.options = options
         self.failures = 0
-        self.load = ["--keys", options.keys, "--seconds", options.seconds]
+        self.load = ["--keys", options.keys, "--seconds", options.seconds, "--seed", options.seed]
 
     def rates(self, replicas: int) -> list[int]:
         """Every rate at the most replicas; at the other counts, the rates that the second plot shows."""
@@ -110,6 +110,7 @@ def parse_options() -> argparse.Namespace:
                         help="writes a second, at every count of replicas")
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--valkey-io-threads", type=int, default=1, help="of its primary")
     parser.add_argument("--scratch", default="/var/tmp", help="a folder on a real disk, for the logs")

@@ -20,7 +20,7 @@ That commit lacks the libraries' later fixes, among them K914, which slows a mir
 
 ## After the changes of format
 
-Release 0.7.0 and 8987ad1 ran in turn, three times each, on a calm 32-core EPYC, with the labs of [the manual](../docs/performance.md#method).
+Release 0.7.0 and 8987ad1 ran in turn, three times each, on a calm 32-core EPYC, with the labs of [the manual](tables-0.8.0.md#method).
 Each run had `--workload trading --mix 41,29,18,12 --seed 2027 --skew 0.96 --seconds 4`, on which nothing was tuned. No answer was wrong.
 
 | Run | Figure | 0.7.0 | 8987ad1 | Ratio of medians |
@@ -56,7 +56,7 @@ The five nodes have applier threads, which now read a copy of each record (K993)
 
 ## The release
 
-Release 0.7.0 and 23d026e ran in turn, three times each, on a calm 32-core EPYC, with `--seed 2039 --skew 0.95 --mix 42,28,17,13`, on which nothing was tuned. No answer was wrong. [The manual](../docs/performance.md) has every run.
+Release 0.7.0 and 23d026e ran in turn, three times each, on a calm 32-core EPYC, with `--seed 2039 --skew 0.95 --mix 42,28,17,13`, on which nothing was tuned. No answer was wrong. [The manual of that release](tables-0.8.0.md) has every run.
 Only the fixes of K1280 to K1284 came later. Of those, K1282 touches the path of a refused write.
 
 | Figure | Ratio of medians |

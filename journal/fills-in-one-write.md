@@ -57,6 +57,19 @@ Instructions for a `trading` write in a batch of 24, from `benchmarks/instructio
 
 The draft's share came back by testing for the new verbs once, in the branch that `FORGET` already had.
 
-[performance.md](../docs/performance.md#fills) has the rates. The aim was half that of plain sums. On one position that stays long, as in the trading day, averages ran at 0.81 to 1.01 of it. With an order and a sweeper they ran at 0.51 to 0.59 of sums that remove an order too, and at 0.25 to 0.34 of bare sums.
+Thousands of fills a second from eight writers, in three rounds of `benchmarks/fills.py`. Five sleeping nodes and the writers shared two busy cores of a 2.8 GHz Xeon, so only the ratios mean much. No fill was refused, and the book matched a replay.
+
+| Each fill | One position | 100,000, skewed |
+|---|---|---|
+| Adds three plain sums | 86, 116, 94 | 61, 75, 79 |
+| Keeps the average price of a position that stays long | 77, 94, 96 | 62, 47, 58 |
+| Keeps that of a position that may change sign | 24, 23, 27 | 20, 22, 19 |
+| Adds the sums, and removes its order | 47, 56, 55 | 51, 48, 57 |
+| Keeps a long position's average, and races a sweeper for its order | 28, 29, 32 | 27, 31, 35 |
+| The same for a position that may change sign | 14, 15, 17 | 14, 15, 16 |
+
+On those cores, the [tutorial's](../docs/guide/tutorial.md) gateways approved an order in 574 to 652 ns, as the medians of 25 runs.
+
+The aim was half that of plain sums. On one position that stays long, as in the trading day, averages ran at 0.81 to 1.01 of it. With an order and a sweeper they ran at 0.51 to 0.59 of sums that remove an order too, and at 0.25 to 0.34 of bare sums.
 
 **A position that may change sign misses the aim,** at 0.20 to 0.28. It takes three `IF`s and a spare field, because one of its three cases has two bounds. That is 740 bytes of encoded request against 160, and on two starved cores the rate followed those bytes: every thread's time rose alike, and drafting and parsing were under 4% of the samples. Disks in memory changed little. It has not been timed on polling cores.

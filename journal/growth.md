@@ -33,7 +33,8 @@ On a quiet EPYC, with the three side by side:
 
 So twice costs reads and writes no more than the noise, and a listing about 7%. The guess was that a listing would slow in proportion to the ceiling. In a full table, the misses on the entries outweigh the empty slots.
 
-While one replica [grew under load](../docs/performance.md#restarts-and-growth), the most that another node refused was 0, 2.6 and 3.2 ms, against 2.0, 2.2 and 0 in as long with no growth. They share that machine. Three runs cannot tell those apart, and no primary's growth was timed.
+`benchmarks/growth.py --tries 1 --seconds 19` added 4 GiB to one replica in 2.4 to 3.1 s, beside 100,000 `trading` writes and as many reads a second. That replica refused reads for 0, 0.4 and 0.1 ms, against 0, 0.7 and 0 in as long with no growth.
+Meanwhile the most that another node refused was 0, 2.6 and 3.2 ms, against 2.0, 2.2 and 0 in as long with no growth. They share that machine. Three runs cannot tell those apart, and no primary's growth was timed.
 
 ### What else had to follow
 
@@ -74,5 +75,6 @@ In a profile, the kernel's zeroing of new pages and the copy itself were over fo
 | 4 million | 1.23; 0.73; 0.76 | 0.43; 0.59; 0.42 | 1.5; 1.0; 1.1 | 1.6; 2.6; 1.5 |
 | 30 million | 5.44; 4.95; 4.38 | 2.46; 2.61; 1.85 | 7.9; 7.2; 6.4 | 15.0; 17.8; 12.0 |
 
+With a ceiling of 26 GB and 16 cores, the 30 million keys took 2.00, 1.99 and 1.78 s.
 The estimate of 11 s for the old code was of a slower machine. The new code takes twice the CPU: a mapped file is zeroed before it is written, and the threads likely wait for memory, since 16 cores gain little over 8. A node with one or two cores may be slower than before, which was not measured.
 On three cores of the busy Xeon, 4 million keys took 3.8, 3.3 and 2.7 s before, 1.7, 1.4 and 1.9 with `pread`, and 1.3, 2.1 and 1.5 with stores that pass the cache. So those stores gained only in the probe, and 30 million keys would miss 4 s there.
