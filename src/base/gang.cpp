@@ -19,8 +19,10 @@ constexpr int kRestsPerLoss = 8;
 Gang::Gang(const char* name, const Helpers& helpers) {
   threads_.reserve(helpers.count);
   try {
-    while (threads_.size() < helpers.count)
-      threads_.push_back(start_thread(name, helpers.cores, [this](const std::stop_token&) { help(); }));
+    while (threads_.size() < helpers.count) {
+      threads_.push_back(start_thread(name, {}, [this](const std::stop_token&) { help(); }));
+      if (!helpers.cores.empty()) move_thread(threads_.back(), helpers.cores);
+    }
   } catch (...) {
     stop();
     throw;

@@ -1,6 +1,7 @@
 #include "base/gang.hpp"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include "base/error.hpp"
 
@@ -16,6 +17,13 @@ TEST(Gang, RunsEachTaskOnceBeforeItReturns) {
       ASSERT_EQ(runs, std::vector<int>(runs.size(), 1));
     }
   }
+}
+
+TEST(Gang, WorksThoughTheProcessHasLostItsHelpersCores) {
+  Gang gang("test", {.count = 2, .cores = {CPU_SETSIZE - 1}});
+  std::vector<int> runs(8);
+  gang.run(runs.size(), [&](std::size_t task) { ++runs[task]; });
+  EXPECT_EQ(runs, std::vector<int>(8, 1));
 }
 
 TEST(Gang, ThrowsAHelpersErrorAndThenWorksOn) {

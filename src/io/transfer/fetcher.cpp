@@ -1,5 +1,6 @@
 #include "transfer/fetcher.hpp"
 
+#include "base/threads.hpp"
 #include "snapshot/blocks.hpp"
 
 namespace tidecast::transfer {
@@ -64,7 +65,11 @@ void Fetcher::receive() {
 
 void Fetcher::start_pump() try {
   static_assert(Pump::kBufferBytes >= snapshot::kMaxBlockBytes + 2 * kMaxMessageBytes);
-  pump_.emplace("fetcher", spare_cores_, [this](Intake& intake, const std::stop_token& stop) {
+  pump_.emplace("fetcher", std::span<const int>(), [this](Intake& intake, const std::stop_token& stop) {
+    try {
+      place_thread("fetcher", spare_cores_);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the process has lost them, so it stays here.
+    }
     copy_bytes(Bytes(buffer_).first(back_).subspan(front_), intake.room());
     intake.fill(back_ - front_);
     for (;;) {

@@ -70,6 +70,18 @@ TEST_F(LongSnapshotTransfer, ArrivesExactlyAfterOneThatWasCancelled) {
   EXPECT_GT(table.used(), 3 * Pump::kWorthIt);
 }
 
+TEST_F(LongSnapshotTransfer, ArrivesThoughTheProcessHasLostItsSpareCores) {
+  start();
+  TestFetcher confined{kSnapshot, test_options(), {CPU_SETSIZE - 1}};
+  {
+    const auto node = book.run([&] { book.churn(2000); });
+    confined.fetch(listener.address);
+  }
+  table::Table table(kTestCapacity);
+  confined.splice(table, log);
+  EXPECT_GT(table.used(), 3 * Pump::kWorthIt);
+}
+
 TEST_F(LongSnapshotTransfer, EndsWithTheDonorsCause) {
   Options options = test_options();
   options.bytes_per_second = 64 << 20;
