@@ -44,4 +44,4 @@ def test_a_writer_is_told_that_the_disks_are_full(start_lab):
     eventually(lambda: all(node["role"] != "primary" for node in lab.status()["nodes"]))
     eventually(lambda: any("its disk is full" in text for text in status(lab, 0)["warnings"]))
     refused = tidecast("write", "--server", lab.address(0), "--timeout", "3s", "PUT", "k", "v", check=False)
-    assert refused.returncode != 0 and "the disk is full on voters" in refused.stderr
+    assert refused.returncode in (1, 4) and "the disk is full on voters" in refused.stderr
