@@ -14,9 +14,11 @@ RULES = {
     "earlier_release_refuses_record": "ELECTIONS=1 RESTARTS=1",
     "earlier_release_refuses_folder": "ELECTIONS=1 RESTARTS=1",
 }
+WITNESS_RULE = "objection_has_format_of_request"
 
 
-@pytest.mark.parametrize("bounds", ["ELECTIONS=1 RESTARTS=3", "ELECTIONS=2 RESTARTS=2", "ELECTIONS=3"])
+@pytest.mark.parametrize("bounds", ["ELECTIONS=1 RESTARTS=3", "ELECTIONS=2 RESTARTS=2", "ELECTIONS=3",
+                                    "ELECTIONS=1 RESTARTS=1 ROLLBACKS=1"])
 def test_the_gate_holds_in_every_state(bounds):
     spin.assert_holds(spin.search(MODEL, bounds))
 
@@ -27,5 +29,10 @@ def test_an_earlier_release_can_lead_without(rule):
     assert "assertion violated only_the_next_release_leads " in report, report
 
 
+def test_voters_that_went_back_lose_a_record_if_they_cannot_read_their_witness():
+    report = spin.search(MODEL, f"WITHOUT={WITNESS_RULE} ROLLBACKS=1")
+    assert "assertion violated witnessed_record_survives " in report, report
+
+
 def test_every_rule_of_the_model_is_tried():
-    assert re.findall(r"^#define ([a-z_]+) \d+$", MODEL.read_text(), re.MULTILINE) == list(RULES)
+    assert re.findall(r"^#define ([a-z_]+) \d+$", MODEL.read_text(), re.MULTILINE) == [*RULES, WITNESS_RULE]

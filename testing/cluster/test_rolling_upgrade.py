@@ -1,6 +1,5 @@
 """This release beside the next one that scripts/next-release builds, as guide/upgrade.md has them."""
 import os
-import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +12,7 @@ from load import Load, count_of
 from operating import BRISK, status
 from resp_client import ReplyError
 from test_archive import Archiver
+from test_old_copies import copy_folders, put_back
 from test_power_cut import disk  # noqa: F401 (a fixture)
 from test_restore import lose_voters
 from test_sites import PROMOTE, put_at_both, refusal, site, start_sites  # noqa: F401 (a fixture)
@@ -257,28 +257,42 @@ def test_a_kept_table_brings_no_later_format_into_a_restored_cluster(cluster, vo
     cluster.assert_all_was_understood()
 
 
-def test_a_witness_stops_voters_that_were_all_put_back_to_before_the_upgrade(cluster, tmp_path):
+def put_back_to_before_the_upgrade(cluster, voters, tmp_path):
+    """The first few voters. They are then stopped, and lack the last write."""
     lab = cluster.lab
     lab.converge(eventually(lambda: lab.client().call("PUT", "k", "before")))
     cluster.run("stop", "all")
-    for voter in VOTERS:
-        shutil.copytree(cluster.entries[voter]["data"], tmp_path / f"old-{voter}")
+    copies = copy_folders(lab, voters, tmp_path)
     cluster.run("start", "all", "--program", NEXT)
     cluster.await_serving()
     cluster.finish()
-    lab.converge(eventually(lambda: lab.client().call("PUT", "k", "after")))
+    for value in ("after", "last"):  # A node hears that a write is acknowledged by the time of the next.
+        lab.converge(eventually(lambda: lab.client().call("PUT", "k", value)))
+    cluster.run("kill", f"0-{voters[-1]}")
+    put_back(lab, copies)
+    eventually(lambda: not any(cluster.counts("serving", cluster.nodes[len(voters):]).values()))
 
-    for voter, folder in enumerate(lose_voters(lab, tmp_path / "aside")):
-        shutil.move(tmp_path / f"old-{voter}", folder)
-    eventually(lambda: not any(cluster.counts("serving", cluster.replicas).values()))
+
+def test_a_witness_stops_voters_that_were_all_put_back_to_before_the_upgrade(cluster, tmp_path):
+    put_back_to_before_the_upgrade(cluster, VOTERS, tmp_path)
     cluster.run("start", "voters", "--program", THIS)
 
     def outcome():
         if any(cluster.counts("serving", VOTERS).values()):
             return "served"
-        return any("all the voters lack" in lab.log(voter) for voter in VOTERS) and "stopped"
+        return any("all the voters lack" in cluster.lab.log(voter) for voter in VOTERS) and "stopped"
 
     assert eventually(outcome) == "stopped"
+
+
+def test_a_witness_that_missed_the_election_of_such_voters_is_named(cluster, tmp_path):
+    put_back_to_before_the_upgrade(cluster, VOTERS, tmp_path)
+    cluster.run("partition", "replicas")
+    cluster.run("start", "voters", "--program", THIS)
+    cluster.run("wait", "voters")
+    cluster.run("heal")
+    eventually(lambda: "it knows of acknowledged records" in cluster.warnings())
+    assert not any(cluster.counts("serving", cluster.replicas).values())
 
 
 def test_a_local_reader_of_the_other_release_says_so_and_falls_back(cluster):

@@ -9,6 +9,9 @@
 #ifndef ELECTIONS
 #define ELECTIONS 1
 #endif
+#ifndef ROLLBACKS
+#define ROLLBACKS 0
+#endif
 
 /* The rules that WITHOUT can remove. */
 #define only_second_record_is_use 1
@@ -16,6 +19,7 @@
 #define second_waits_for_opening 3
 #define earlier_release_refuses_record 4
 #define earlier_release_refuses_folder 5
+#define objection_has_format_of_request 6
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -37,7 +41,12 @@ byte restarts, newest, leader[EPOCHS], inherited[EPOCHS], logged[EPOCHS];
 bool leads[EPOCHS];
 bool is_used;        /* Some node has sent or stored bytes of the next format. */
 
-hidden byte each, count, is_fit, only_the_next_release_leads;
+/* A plain replica of the next release, which hears every last call. It is there only with ROLLBACKS. */
+byte witness;        /* The last log that it knows to be acknowledged. */
+bool witness_uses_next;
+byte rollbacks;
+
+hidden byte each, count, is_fit, only_the_next_release_leads, witnessed_record_survives;
 
 #define may_hold(voter, records) (is_next[voter] || (records) == 0)
 
@@ -100,6 +109,36 @@ inline restart(voter, release) {
   fi
 }
 
+inline hear(log) {
+  count = 0;
+  for (each : 0 .. VOTERS - 1) { count = count + (disk[each] >= log && EPOCH(disk[each]) == EPOCH(log)) }
+  witness = (count >= MAJORITY && log > witness -> log : witness);
+  witness_uses_next = witness_uses_next || is_used
+}
+
+/* All voters go back to their first folders, each with either release. Only the witness can then show a loss. */
+inline roll_back(releases) {
+  if
+  :: rollbacks < ROLLBACKS ->
+    rollbacks++;
+    is_used = false;
+    for (each : 0 .. EPOCHS - 1) { leads[each] = false }
+    for (each : 0 .. VOTERS - 1) {
+      is_next[each] = HAS(releases, each);
+      joined[each] = false;
+      promised[each] = 0;
+      memory[each] = 0;
+      disk[each] = 0
+    }
+    printf("voter folders go back, with releases %d\n", releases)
+  :: else
+  fi
+}
+
+/* Voting::answer_last_call(), and whether the candidate can read that. */
+#define hears_objection(voter) \
+  (witness > memory[voter] && (is_next[voter] || !witness_uses_next || RULE(objection_has_format_of_request)))
+
 inline elect(voter, electors) {
   count = 0;
   is_fit = newest < ELECTIONS && HAS(electors, voter);
@@ -109,10 +148,12 @@ inline elect(voter, electors) {
                         (memory[each] <= memory[voter] && (joined[each] || electors == (1 << VOTERS) - 1)))
   }
   if
-  :: is_fit && count >= MAJORITY ->
+  :: is_fit && count >= MAJORITY && !(count == VOTERS && hears_objection(voter)) ->
     printf("voter %d is elected by %d\n", voter, electors);
     only_the_next_release_leads = !is_used || (is_next[voter] && RECORDS(memory[voter]) > 0);
     assert(only_the_next_release_leads);
+    witnessed_record_survives = memory[voter] >= witness;
+    assert(witnessed_record_survives);
     for (each : 0 .. EPOCHS - 1) { leads[each] = leads[each] && !HAS(electors, leader[each]) }
     newest++;
     for (each : 0 .. VOTERS - 1) { promised[each] = (HAS(electors, each) -> newest : promised[each]) }
@@ -147,6 +188,10 @@ active proctype cluster() {
       :: voter == 0 -> select (one : 0 .. EPOCHS - 1); skip; d_step { lead(one) }
       :: select (one : 0 .. EPOCHS - 1); select (other : 0 .. LOG(EPOCHS, 0) - 1); skip; d_step { follow(voter, one, other) }
       :: select (one : 1 .. (1 << VOTERS) - 1); skip; d_step { elect(voter, one) }
+#if ROLLBACKS
+      :: voter == 0 -> select (one : 0 .. LOG(EPOCHS, 0) - 1); skip; d_step { hear(one) }
+      :: voter == 0 -> select (one : 0 .. (1 << VOTERS) - 1); skip; d_step { roll_back(one) }
+#endif
       fi;
       skip; d_step { forget_ended_reigns(); voter = 0; one = 0; other = 0 }
     }

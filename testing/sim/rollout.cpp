@@ -80,6 +80,7 @@ void Rollout::on_refusal(Machine& machine) {
 }
 
 void Rollout::on_deaf(Process& process) {
+  if (!is_looking_) return;
   on_refusal(process.machine());
   const Duration election = cluster_.scenario.timers.election;
   world_.after(world_.dice.spread(election, 20 * election), [this, &process] {

@@ -23,6 +23,8 @@ class Rollout {
   void on_refusal(Machine& machine);
   // The same a while after a frame.
   void on_deaf(Process& process);
+  // From now on the operator does not look at `status`, so a node stays deaf to later frames.
+  void look_away() { is_looking_ = false; }
 
  private:
   void move_one();
@@ -30,6 +32,7 @@ class Rollout {
   Cluster& cluster_;
   World& world_;
   std::map<std::uint64_t, Format> releases_;  // By incarnation.
+  bool is_looking_ = true;
   bool is_logged_ = false;                    // Some primary has logged that the next format is needed.
   std::optional<Epoch> used_in_;              // The newest epoch that had begun when a node first used it.
 };

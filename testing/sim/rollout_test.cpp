@@ -97,5 +97,57 @@ TEST_F(Upgrade, IsCompletedByTheNextPrimaryThoughAVoterHasJustGoneBack) {
   EXPECT_GT(count(Event::release_refused), 0U);
 }
 
+// Voters go back to their folders and their release from before the upgrade, as virtual machines may.
+class RolledBack : public Upgrade {
+ protected:
+  void put_back(NodeId voters) {
+    cluster().has_three_old_folders = true;
+    for (NodeId voter = 0; voter < voters; voter++) aside.push_back(machine(voter).folder);
+    roll({1, 2, 3, 4, 5, 0});
+    run_until([&] { return rollout->try_finish(); });
+    run_until([&] { return all_write(Rollout::next()); });
+    const std::uint64_t before = count(Event::acknowledged_write);
+    run_until([&] { return count(Event::acknowledged_write) > before + 20; });
+    rollout->look_away();
+    swap_folders(kNewestFormat);
+    last = cluster().oracle.newest_epoch();
+  }
+  void swap_folders(Format release) {
+    for (NodeId voter = 0; voter < aside.size(); voter++) {
+      kill(voter);
+      std::swap(machine(voter).folder, aside[voter]);
+      machine(voter).release = release;
+    }
+    for (NodeId voter = 0; voter < aside.size(); voter++) cluster().start(machine(voter));
+  }
+
+  std::vector<Folder> aside;
+  Epoch last;
+};
+
+TEST_F(RolledBack, VotersElectNobodyBesideAReplicaOfTheNextRelease) {
+  put_back(kVoters);
+  run(100);
+  EXPECT_EQ(cluster().oracle.newest_epoch(), last);
+  EXPECT_TRUE(process(kVoters).peer().voters_lack_acknowledged());
+  EXPECT_NE(process(0).peer().directory().find(kVoters), nullptr);
+  swap_folders(Rollout::next());
+  trial->settle();
+}
+
+TEST_F(RolledBack, ThreeCannotRetireTheTwoThatRunTheNextRelease) {
+  put_back(kMajority);
+  kill(kVoters);
+  std::array<std::optional<Tenures>, kMajority> orders;
+  for (int round = 0; round < 100; round++) {
+    run(1);
+    for (NodeId voter = 0; voter < kMajority; voter++)
+      process(voter).peer().retire_voters(process(voter).clock().now(), 0b11000, orders[voter]);
+  }
+  EXPECT_EQ(cluster().oracle.newest_epoch(), last);
+  swap_folders(Rollout::next());
+  trial->settle();
+}
+
 }  // namespace
 }  // namespace tidecast::sim

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <list>
 #include <memory>
@@ -20,7 +21,8 @@ class RawReaders {
 
   // Throws an Error for the client if the log may hold records that it does not take.
   void expect_fit(const RawReader& reader) const;
-  void set_format(Format format) { format_ = format; }
+  // For one thread. The log's format never falls, though that of a frame may.
+  void raise_format(Format format) { format_ = std::max(format_.load(), format); }
 
   Place enter(const RawReader& reader);
   // The one with the oldest format. For one thread, which it never makes wait.
