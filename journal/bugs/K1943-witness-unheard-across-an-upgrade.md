@@ -16,11 +16,11 @@ The witnesses heard the last call and objected, but in the later format, which t
 
 ## Fix
 
-A plain replica answers a request for votes in the format of that request. A voter need not, since a cold start waits for all five.
+A plain replica answers a request for votes in the format of that request. That was too little, as [K2080](K2080-witnesses-half-heard-across-an-upgrade.md) showed.
 
 ## Test
 
-`test_a_witness_stops_voters_that_were_all_put_back_to_before_the_upgrade`. The simulator and the model do not stage this.
+`test_a_witness_stops_voters_that_were_all_put_back_to_before_the_upgrade`. `RolledBack` in the simulator and `ROLLBACKS` in `gate.pml` stage it too.
 
 ## Cost
 
