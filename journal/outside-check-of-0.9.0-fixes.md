@@ -41,6 +41,7 @@ These limits were found by reading, and not staged:
 | `test_growth.py`'s bound of 10 s | It was never tighter. It shows that growth withdraws no table, but it would miss a stall of up to 10 s. Only `benchmarks/growth.py` would see that, and a tighter test would fail by chance. |
 | `skips.py` | Two reasons come only from a sanitizer's build. The third, a lack of a real-time policy, could hide one test on another host, but each skip is printed. |
 | `StalledWriter`, and the RESP tests' client | Yes, and stricter where a silent server passed for a closed connection. The longer wait is only under sanitizers. |
+| `test_a_refusal_is_in_doubt…` | Yes. It has the same assertions, and a relay now loses the refusal that it used to outrun. |
 
 ## Untested corners
 

@@ -32,9 +32,9 @@ class Rollout {
   Cluster& cluster_;
   World& world_;
   std::map<std::uint64_t, Format> releases_;  // By incarnation.
-  bool is_looking_ = true;
   bool is_logged_ = false;                    // Some primary has logged that the next format is needed.
   std::optional<Epoch> used_in_;              // The newest epoch that had begun when a node first used it.
+  bool is_looking_ = true;
 };
 
 }  // namespace tidecast::sim

@@ -113,12 +113,12 @@ class RolledBack : public Upgrade {
     last = cluster().oracle.newest_epoch();
   }
   void swap_folders(Format release) {
-    for (NodeId voter = 0; voter < aside.size(); voter++) {
+    for (std::size_t voter = 0; voter < aside.size(); voter++) {
       kill(voter);
       std::swap(machine(voter).folder, aside[voter]);
       machine(voter).release = release;
     }
-    for (NodeId voter = 0; voter < aside.size(); voter++) cluster().start(machine(voter));
+    for (std::size_t voter = 0; voter < aside.size(); voter++) cluster().start(machine(voter));
   }
 
   std::vector<Folder> aside;
