@@ -18,7 +18,7 @@ It found [K2080](bugs/K2080-witnesses-half-heard-across-an-upgrade.md), a loss t
 | K1860 | Read each use of a report's life and of a beacon's time. | Nothing |
 | K1861 | Read when writers stop giving way, and whether a few replicas can make them. | Nothing |
 
-K1943 is now in the simulator, as `RolledBack`, and in `gate.pml`, as `ROLLBACKS`. Without the fix, the simulator reports a second primary of an epoch, and the model breaks `witnessed_record_survives`. With it, both scenarios passed 300 fresh seeds.
+K1943 is now in the simulator, as `RolledBack`, and in `gate.pml`, as `ROLLBACKS`. Without the fix, the simulator reports a second primary of an epoch, and the model breaks `witnessed_record_survives`. With it, both scenarios passed 300 fresh seeds, and `--rollout` passed 400 from seed 20800001.
 The model held with two elections and a rollback (374,122 states), and the suite searches one election, a restart and a rollback (110,704).
 
 These limits were found by reading, and not staged:
