@@ -111,7 +111,10 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
     }
     const std::size_t before = ready_.size();
     if (outcome.status != writes::Status::done) {
-      failed_guards += outcome.status == writes::Status::guard;
+      if (outcome.status == writes::Status::guard) {
+        ++failed_guards;
+        if (form.question == 0) last_guarded_ = std::max(last_guarded_, batch.decided_at.value);
+      }
       if (!is_internal(outcome.status))
         out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards) +
                   (explains && outcome.is_explained ? explain(explanations, batch) : ""));

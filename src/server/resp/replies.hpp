@@ -40,6 +40,8 @@ class Replies {
   std::uint64_t awaited() const { return asked_ - answered_; }
   // The highest number that this connection's writes were given.
   std::uint64_t last_written() const { return last_written_; }
+  // It also covers each failed guard, which with ONCE has taken a number.
+  std::uint64_t last_decided() const { return std::max(last_written_, last_guarded_); }
 
   // Of the last request that was delivered.
   const writes::Outcome& last_outcome() const { return last_outcome_; }
@@ -89,7 +91,7 @@ class Replies {
   std::size_t marked_bytes_ = 0;  // Of held_: those that some mark accounts for.
   std::uint64_t asked_ = 0;
   std::uint64_t answered_ = 0;
-  std::uint64_t last_written_ = 0;
+  std::uint64_t last_written_ = 0, last_guarded_ = 0;
   writes::Outcome last_outcome_;
   std::optional<std::uint32_t> tag_;
   // Those that the next place to be kept, and to be filled, have unless a mark says otherwise.

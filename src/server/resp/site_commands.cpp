@@ -67,7 +67,7 @@ Wait Session::wait_remote(Words words) {
   const SequenceNumber named = to_sequence(words[1]);
   const Duration most = to_number(words[2], "a wait in milliseconds", 0, kLongestWait / 1ms) * 1ms;
   const SequenceNumber wanted =
-      named == 0 ? SequenceNumber(replies_.last_written(), context_.table.header().book) : named;
+      named == 0 ? SequenceNumber(replies_.last_decided(), context_.table.header().book) : named;
   if (wanted == 0) fail("ERR this connection has made no write, so give the write's number");
   const Instant began = std::exchange(remote_wanted_, std::nullopt).value_or(context_.now);
   const auto park = [&](Wait wait) {

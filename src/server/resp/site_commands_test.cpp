@@ -46,5 +46,17 @@ TEST_F(SiteCommands, EachWaitHasItsOwnTimeAndEndsWithTheConfirmation) {
   EXPECT_EQ(client.line(), ":2");
 }
 
+// K2020
+TEST_F(SiteCommands, AConnectionsLastWriteMayBeOneThatFailedItsGuard) {
+  const TestClient client = connect(), other = connect();
+  client.expect("PUT k v\n", ":1\r\n");
+  other.expect("PUT k w\n", ":2\r\n");
+  node->confirmed = Sequence{1};
+  client.expect("WRITE ABSENT k PUT k x\n", "-GUARD 0 exists\r\n");
+  EXPECT_THAT(client.ask("WAITREMOTE 0 0\n"), StartsWith("-BEHIND 1 "));
+  node->confirmed = Sequence{2};
+  client.expect("WAITREMOTE 0 60000\n", ":2\r\n");
+}
+
 }  // namespace
 }  // namespace tidecast::resp
