@@ -190,3 +190,12 @@ The client now says `<timed out>`, so no test can take a silent server for one t
 
 **`StalledWriter` stopped a thread that had not started.** It hung once under the address sanitizer. Its 27 s were just its wait, so it had hung at one of its first tries. A loop of the first three tries hung once in about 1,700 runs.
 The stacks showed both threads still starting, inside the sanitizer's allocator, and the stopped one held its lock. The test now waits until both run, with the same tries and limits.
+
+## Looking for races before they refuse a change
+
+**A test that outran its node.** `test_a_refusal_is_in_doubt_while_a_lost_connection_may_deliver_its_number` was the only one of 1,421 lab tests to fail at a load of 300. It closed its connection before the reply came only if it was the faster. A relay now loses that reply.
+Pausing the nodes did not work, since the client needs a round trip before it sends that write. To find the rest of that kind, 1,359 lab tests ran with a tracer that slept 25 ms before the first two runs of each line of a test. Only that one failed, and a test of signals that counts lines itself hung.
+
+**A sender that stayed on duty.** `SendersDuty.LastsOnlyAsLongAsAStream` failed 12 times in 35 under the thread sanitizer, with eight copies sharing the sender's core. By reading, its last flush took the frame back from a slow sender, and only a further flush ends the duty. A node flushes in every turn. With one more flush it passed 18,722 times.
+
+Eight labs now run at once, where eleven did. They end at about the same time as the work without timers beside them.

@@ -222,6 +222,7 @@ TEST_F(SendersDuty, LastsOnlyAsLongAsAStream) {
   std::this_thread::sleep_for(5ms);
   send(100);
   ASSERT_TRUE(all_leave());
+  link_->flush();  // The last one may have been spent on taking that frame back from a slow sender.
   EXPECT_TRUE(reaches(sleeping_sender));
 }
 
