@@ -9,7 +9,10 @@ namespace tidecast::node {
 // only, but for channel().
 class WriteQueue final : replication::Intake::Listener {
  public:
-  explicit WriteQueue(std::size_t channels) : channels_(channels), has_answers_(channels) {}
+  WriteQueue(std::size_t channels, const writes::Crew::Settings& sequencers)
+      : channels_(channels), has_answers_(channels) {
+    for (resp::WriteChannel& each : channels_) each.batch_bytes *= sequencers.scale();
+  }
 
   resp::WriteChannel& channel(std::size_t index) { return channels_[index]; }
 

@@ -150,7 +150,7 @@ Wait Connection::run_requests() {
 }
 
 Wait Connection::run_window() {
-  if (session_.has_backlog()) return Wait::progress;
+  if (session_.has_backlog(context_.submitter.batch_bytes())) return Wait::progress;
   Window& window = context_.window;
   const Parsed first = window.fill(input_.view());
   if (first.kind == Parsed::binary) return run_binary();

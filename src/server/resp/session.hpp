@@ -56,7 +56,7 @@ class Session {
   // keys.
   bool renew_role();
 
-  bool has_backlog() { return writer_.has_backlog(); }
+  bool has_backlog(std::size_t batch_bytes) { return writer_.has_backlog(batch_bytes); }
   Replies& replies() { return replies_; }
   bool is_partner() const { return role_ == Role::partner; }
   bool authenticated() const { return role_ != Role::none; }

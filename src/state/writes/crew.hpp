@@ -21,6 +21,11 @@ class Crew {
     std::size_t threads = 0;  // With none, the node's thread stands in for one.
     // Batches that average fewer slots are decided sooner by one thread.
     std::size_t least_slots = 24;
+
+    // How many times as much goes in a batch, and waits for the sequencer. Four threads decide about twice as
+    // fast as one, and each batch costs them several crossings. Fewer would only keep a lone write waiting.
+    // See journal/fair-measure.md.
+    std::size_t scale() const { return threads >= 4 ? 2 : 1; }
   };
 
   Crew(table::Table& table, Settings settings);

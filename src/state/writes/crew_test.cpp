@@ -291,5 +291,25 @@ TEST(Crew, LeavesSmallBatchesToOneThread) {
   EXPECT_EQ(steps_for(4), 0);
 }
 
+// All that is queued is decided before a lone write that comes next.
+TEST(Crew, HasALongerQueueOnlyWithFourThreads) {
+  const auto queued = [](std::size_t threads, std::size_t value_bytes) {
+    Buffer requests;
+    encode_write(Clauses{put("key", std::string(value_bytes, 'v'))}, requests);
+    std::deque<std::pair<Draft, std::vector<Outcome>>> batches;
+    Node node(0, 1 << 20, {.threads = threads});
+    while (node.queue.has_room(requests)) {
+      auto& [draft, outcomes] = batches.emplace_back();
+      draft.make(node.table, requests);
+      node.queue.push({requests, draft}, outcomes);
+    }
+    return batches.size();
+  };
+  EXPECT_EQ(queued(3, 1), 16);
+  EXPECT_EQ(queued(4, 1), 32);
+  EXPECT_EQ(queued(3, 15'000), 4);
+  EXPECT_EQ(queued(4, 15'000), 8);
+}
+
 }  // namespace
 }  // namespace tidecast::writes::test
