@@ -150,7 +150,7 @@ They were timed again at `fe33682`, in turns on a quiet EPYC. The variant has 48
 
 The first cell has six runs, and the two slow ones and the one that timed out were their machine's first.
 **The variant gains about 14% on the small table, and the large one answers nearly 3 million for a minute with either. No run held,** since each refused over 0.1% of reads.
-The variant is not yet taken: it triples the queue that a kill switch waits behind in a flood, and that wait was not measured.
+The variant triples the queue that a kill switch waits behind in a flood, so that wait [was measured next](#larger-batches-and-a-lone-write).
 
 **The long runs** had a quiet host, five sequencers in `one-primary`, and two to four checkpoints each.
 
@@ -172,3 +172,99 @@ The variant is not yet taken: it triples the queue that a kill switch waits behi
 **The roofline of this measure is about 3 million.** At that rate the primary keeps 12 cores busy, the stand-ins and the switch 9, the replica 4, the load 3, and five logs, the checkpoint and the scrubs over 3. The primary's own three serial stages allow 3.2 to 3.5 million with a closer. Showing that needs a larger machine, or cheaper stand-ins.
 
 A replica that restarts among stand-ins can wait for ever, as [once happened](shared-exports.md). It asks for a snapshot, no stand-in gives one, and the primary gives one only to a voter. Real standbys would.
+
+## Larger batches, and a lone write
+
+These took turns on a quiet EPYC of family 25, with the switches of [the patch](../experiments/deeper-batches.patch), and no answer was wrong. `one-primary` had 3 million keys, a flood of 5 s, and then 1.5 million writes a second for 3 s.
+A *lone write* is one of `--idle-writes 500`, on a connection of its own, during the flood. Lags are `send_to_serve` p50 / p99 in µs.
+
+| A batch, and the queue | Million writes/s | A lone write | All writes, at 1.5 million |
+|---|---|---|---|
+| 8 KiB, and 16 batches or 64 KiB, as before | 1.34, 3.15, 2.30 | 352 / 1,081, 328 / 1,065, 279 / 721 | 180 / 360, 193 / 442, 197 / 406 |
+| 16 KiB, and the same queue | 2.60 | 369 / 1,049 | 190 / 352 |
+| 8 KiB, and three times the queue | 3.07, 3.37, 2.76 | 565 / 1,147, 614 / 1,343, 606 / 1,278 | 184 / 487, 188 / 381, 180 / 422 |
+| **16 KiB, and twice the queue** | **3.26, 3.32, 2.93** | 426 / 999, 356 / 1,163, 385 / 958 | 205 / 504, 182 / 393, 182 / 414 |
+| 16 KiB, and three times the queue | 3.20, 3.52, 2.78 | 647 / 1,491, 369 / 1,065, 393 / 778 | 190 / 389, 209 / 397, 203 / 446 |
+
+The 1.34 probably met [untouched memory](#what-refuses-reads-near-3-million), as did a run of 0.35 before it, so neither counts. In the other two turns, twice the queue gained 5 and 27%, and a lone write waited 30 and 110 µs longer at the median.
+The queue gives most of the gain, and the larger batch seems to keep the wait short. Three times the queue carries no more than twice.
+
+With one sequencer thread, the larger sizes only cost. These are 8 real replicas with default settings, for 3 s.
+
+| | Million writes/s | A lone write | All writes, at 500,000 |
+|---|---|---|---|
+| As before | 1.36, 1.31, 1.52 | 291 / 565, 287 / 606, 283 / 745 | 118 / 238, 122 / 260, 105 / 223 |
+| 16 KiB, and three times the queue | 1.40, 1.42, 1.48 | 397 / 770, 459 / 1,016, 446 / 885 | 120 / 244, 112 / 270, 104 / 236 |
+
+**So four or more sequencer threads get twice the batch and twice the queue, and fewer keep the old sizes.** Only one and five threads were compared, so the border at four is a judgement.
+A lone write was not let past the queue, since the shards have already begun to look up the batches in it.
+
+The kept code then took turns with the old sizes on a host that withheld 1 to 12% of the time. The pairs, old first, carried 2.66 and 3.01, 1.96 and 1.74, and 1.50 and 1.89 million, and a lone write's median was 328 and 520, 414 and 786, and 573 and 614 µs.
+Only the first pair lost under 5% of its time.
+
+## What refuses reads near 3 million
+
+These are single runs of `one-primary` on 30 million keys for 60 s, with `PRIMARY_DISK=64G` and three checkpoints each. They had the kept sizes, two EPYC machines of family 25, and no wrong answer.
+
+| Offered, answered | Reads a second, offered and served | Refused, % | The replica would refuse, % | A stand-in would, % | Withheld, % | Busiest applier, ns (%) |
+|---|---|---|---|---|---|---|
+| 3.0, 2.79 | 100,000, 43,000 | 6.4 | 2.7 | 0.58 to 0.91 | 0.8 | 264 (74) |
+| 3.0, 2.50 | 30,000, 26,300 | 12.3 | 11.6 | 4.2 to 6.2 | 3.0 | 276 (69) |
+| 2.7, 2.70 | 30,000, 29,750 | 0.82 | 0.81 | 0.01 to 0.06 | 0.0 | 285 (77) |
+| **2.4, 2.40** | 30,000, 30,000 | **0.00** | 0.00 | 0.01 to 0.08 | 0.0 | 213 (51) |
+
+**So 2.4 million held, once, with 30,000 reads a second where the group asks for 100,000. Three million has not held.** Every refusal's reason was `silent`. There are four separate causes.
+
+- **The host.** When it withholds time, the stand-ins refuse too, though they apply nothing. Their share is about one to two times the share withheld.
+- **The replica's own speed.** At 2.7 million on a quiet host, only the replica refused, in 179 outages of up to 109 ms. They came in clusters, and the worst while writers made up for a wait at 3.0 to 3.3 million.
+  Its three appliers end at 3.5 million by their mean cost, which varied by a third between two runs. One plain replica may not slow writers, so it falls behind and refuses, as promised. A fourth applier should help, and the machine has no core for it.
+- **The reader's seat.** It shares two cores with five logs, which take about 1.7 of them at this rate. That is the likely reason why it made under half of 100,000 reads, and it fails a run whatever the nodes do.
+- **Untouched memory.** Filling a fresh virtual machine's 120 GB with 32 threads took 31 s, and 3 s the second time. That is 125 MB/s a thread, where a log in a tmpfs needs about 500. A run whose machine had not yet used its memory answered 1.49 million of 3.0, with the log at 535 ns a write against 121 to 143.
+  That probably explains the slow first runs above too. The four runs in the table came after such a filling.
+
+## The follower on two cores
+
+`one-replica` was offered 2.0 million writes a second on 3 million keys, under `perf`, on a host that withheld 0.6%. The replica could not keep up, and refused 59% of reads.
+
+| Thread | ns a write | Of which |
+|---|---|---|
+| Applier, 95% busy | 475 | Reaching slots and entries 155, patches 115, puts and removals with their sums 95, decoding 70 |
+| Node, 45% busy | 223 | Records' checksums 48, copying 43, the cipher 36 |
+
+So one applier ends at 2.1 million, and **even a perfect split of today's work over two cores ends at 2.9**. Nothing was changed.
+
+| Idea | Why not |
+|---|---|
+| The node thread decodes for the applier | It would give at most 2.5 million, and every plan would then cross between cores. Not built. |
+| A second applier on the node's core | Shares are equal, and each applier decodes everything, so that core would take about 500 ns. Not built. |
+| Sum each record once | One sum guards what the node keeps and confirms, and the other what it applies, which may be much later. It would give up a check, on the thread that has time to spare. |
+| Fetch the ring before the copy | It was [tried](outside-the-table.md) [twice](rest-of-a-write.md). |
+
+Over half of the applier's time goes to finding and patching entries, which touches five or six lines for each change. Only [another table](heads-and-bodies.md) changes that, and the one that was built gained nothing in a lab.
+
+## Why `receivers` is slow
+
+**It is the lab's cores.** These are single floods of 4 to 10 s, and the host withheld between 0 and 3%.
+
+| Layout | Loss | Million writes/s | Primary's node, % busy | Waited for standbys / replicas, % | Refused, % |
+|---|---|---|---|---|---|
+| As the group has it | None | 0.56 | 40 | 65 / 30 | 2.1 |
+| The same, twice | 0.1% | 0.48, 0.48 | 42, 41 | 69 / 20, 74 / 17 | 5.6, 12 |
+| `--log-cores 0` | 0.1% | 0.36 | 48 | 13 / 59 | 1.3 |
+| `--voter-workers 2`, which gives each voter a core | 0.1% | 0.57 | 49 | 13 / 83 | 0.03 |
+| The same, with 30 plain stand-ins in place of 60 | 0.1% | 1.21 | 90 | 2 / 21 | 1.7 |
+
+Half the crowd on the same 15 cores carries twice as much, and by then the one sequencer thread is the limit. So a receiver and its port of the switch cost about 440 ns a write, and 60 of them would need 79 cores for 3 million.
+In the group's own layout, the voters sit among the crowd. On those cores the switch had a third of the samples, and switching between threads and yielding over a quarter. No function of repair or flow control had 0.4%.
+The group thus shows that 64 lossy receivers do not upset the protocol, and says little of the rate on real machines. Its layout was left, since the best other one was not clearly faster.
+
+## The targets that are still missed
+
+| Target | Goal | Reached | Roofline | Attempts |
+|---|---|---|---|---|
+| One primary | 3 million/s, then 4 | 2.4 held, and 2.8 to 3.0 answered for a minute | 3.2 to 3.5, at the first sequencer thread. This measure ends near 3. | [Cipher](wide-cipher.md), [sealers](sealing-threads.md), [first thread](first-sequencer-thread.md), [binary requests](binary-requests.md), larger batches |
+| One replica on two cores | 3 million/s | 1.3, with 0.15% refused | 2.1 with one applier, and 2.9 with a perfect split | The cipher, and [three tables](heads-and-bodies.md) |
+| 8 real replicas | About 1.8 million/s | 1.3 to 1.5 | 1.4 to 1.7 at a standby's 600 to 700 ns, and 1.6 to 1.9 at the one sequencer | [15% from the changes together](where-the-time-goes.md#on-the-way-to-090), and nothing from the tables or larger batches |
+| 64 real replicas, `fields`, without and with reads | 1.5 million/s | Not timed here | 2.0 to 2.6 with applying free, on 32 cores | None beyond those above |
+| `apply_to_serve` at p99, 16 replicas | 50 µs | Not timed here | | None |
+| `send_to_serve` at 500,000 writes/s | 90 / 200 µs | 105 to 122 / 223 to 260 | About 60 | [Four variants](hops-of-a-write.md#at-500000-writes-a-second), of which none clearly gained |
