@@ -198,4 +198,8 @@ Pausing the nodes did not work, since the client needs a round trip before it se
 
 **A sender that stayed on duty.** `SendersDuty.LastsOnlyAsLongAsAStream` failed 12 times in 35 under the thread sanitizer, with eight copies sharing the sender's core. By reading, its last flush took the frame back from a slow sender, and only a further flush ends the duty. A node flushes in every turn. With one more flush it passed 18,722 times.
 
+**Tests that need their threads to run.** The unit tests that take under 2 s then ran about six times each in all three builds, 64 at once on 24 cores. Only two kinds failed.
+A sender that shares its core with a busy thread yields its whole turn, so it never sends, and `SendersDuty` waits for it in vain. Beside two busy loops those tests failed at once, and at the highest priority they passed 744 times.
+And by reading, a client passes over a scripted node that takes 50 ms to answer, so the next node gets the wrong lines of its script. Both kinds now run at that priority, with their assertions and limits unchanged.
+
 Eight labs now run at once, where eleven did. They end at about the same time as the work without timers beside them.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/test_binary.hpp"
+#include "base/test_precedence.hpp"
 #include "client/connection.hpp"
 #include "tidecast/client.hpp"
 
@@ -126,6 +127,7 @@ class ScriptedNode {
     return next;
   }
 
+  Precedence precedence_;  // A search passes over a node that takes 50 ms, and scripts expect their order.
   Fd listener_;
   std::atomic<bool> is_stopping_ = false;
   std::mutex mutex_;

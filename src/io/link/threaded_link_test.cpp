@@ -13,6 +13,7 @@
 #include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "base/random.hpp"
+#include "base/test_precedence.hpp"
 #include "base/threads.hpp"
 #include "link/arbiter.hpp"
 #include "link/test_cable.hpp"
@@ -206,6 +207,7 @@ class SendersDuty : public testing::Test {
     tally_.holds_sender.notify_one();
   }
 
+  Precedence precedence_;  // A sender that yields to a busy thread is never there in time.
   Tally tally_;
   std::unique_ptr<Link> link_ =
       with_senders(std::make_unique<BareLink>(std::make_unique<TalliedOutlet>(tally_, false)),
