@@ -56,3 +56,25 @@ By the code, the copy of a table at a clean stop also fails if the process has l
 ## K1940 stays open
 
 A piece could stay short until the node grows, since a lock skips pages beyond a file's end. But a damaged slot could then send a reader there, and kill it with `SIGBUS` where it now refuses. Mapping with no access has the same flaw. Either needs a new bound in each read, so neither is small.
+
+## A second reading of the last changes
+
+Another tester, also a model that wrote none of them, read the fixes of K2020, K2080 and K2081 and the doubled batches. It found no loss and no wrong answer. It built nothing, so it saw no test fail without its fix.
+
+**K2020.** Behind a cut link, it sent `WAITREMOTE 0` after 21 cases, each on a new connection. They had failed guards with `ONCE`, a ticket or neither, `MULTI`, a skipped `IF`, writes that change nothing, `CLAIM`, `RELEASE`, `LAYOUT` and resent copies.
+Nineteen got `BEHIND`. `RECEIPT` and `OUTOFORDER` take no number, and got the error for a connection with no write. `RESET` is no command, and clears nothing. A resent copy of a failed guard waits for the newest write, even if its own number is confirmed, which errs on the safe side.
+
+**K2080** was only read. It does nothing in 0.9.0, which has one format of frames. A later release that changes the body of a probe or an objection must also send the earlier body, since only the header's format is lowered.
+
+**K2081** was only read. No other thread of a snapshot's load goes on the spare cores. A node that loses all of its configured `background_cores` while it runs still fails to grow or to run a background command, with an error.
+
+**The doubled batches.** A batch of 16 KiB has at most 585 clauses and still at most 256 writes, so it has fewer clauses and bytes than the largest single write. The queue uses 32 of its 256 slots. The room in the ring and the table, and a connection's charge, come from each batch's real size. The limits on the undo log and on the arrears of groups do not depend on it.
+Four connections then pipelined 24,000 `ONCE` writes, of up to about 1,000 clauses, which changed two patterns' groups. 2,965 failed a guard. The primary was killed with five `sequencer_cores`, and paused with six, after under a third of them, and the shards of both primaries worked.
+Every outcome matched a replay, and a resend of them all got the same replies. All six nodes had the right 82 groups, through both interfaces, and one hash. Each case ran once, on four busy cores.
+
+| Test | As strict as before? |
+|---|---|
+| `SendersDuty.LastsOnlyAsLongAsAStream` | Yes, but for one more flush, which the code needs after it takes a frame back. A sender that stays on duty still fails it. |
+| `SendersDuty` and `ScriptedNode` at the highest priority | Yes. No assertion or limit changed, and the stalls that they test are staged. A list of scripted nodes ends in the order in which it was made, so the program's later tests keep that priority. |
+| `test_named_causes.py` | It is stricter. It takes only the two documented statuses. |
+| K1943's lab test | It has the same rollback and assertion. One more write lets the witness learn that the first was acknowledged, which nothing promises sooner. |
