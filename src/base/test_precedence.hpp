@@ -10,11 +10,16 @@ namespace tidecast {
 // may not raise a priority needs a quiet machine instead.
 class Precedence {
  public:
-  Precedence() { setpriority(PRIO_PROCESS, thread_, -20); }
+  Precedence() { setpriority(PRIO_PROCESS, thread_, kFirst); }
   Precedence(const Precedence&) = delete;
-  ~Precedence() { setpriority(PRIO_PROCESS, thread_, usual_); }
+  // Several may end in any order, so only the first undoes it.
+  ~Precedence() {
+    if (usual_ != kFirst) setpriority(PRIO_PROCESS, thread_, usual_);
+  }
 
  private:
+  static constexpr int kFirst = -20;
+
   const id_t thread_ = gettid();
   const int usual_ = getpriority(PRIO_PROCESS, thread_);
 };
