@@ -204,6 +204,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [release-checks-0.7.0.md](release-checks-0.7.0.md) | Do older files, an upgrade, the package, a fresh clone and untidy input work with release 0.7.0? |
 | [release-checks-0.7.0-simulator.md](release-checks-0.7.0-simulator.md) | Does release 0.7.0 pass fresh seeds and tortures, and is every planted bug still caught? |
 | [release-checks-0.8.0.md](release-checks-0.8.0.md) | What was checked for release 0.8.0, on which code, and what was not? |
+| [release-checks-0.9.0.md](release-checks-0.9.0.md) | Do an upgrade from the real 0.8.0, the package, fresh seeds and the planted bugs pass with release 0.9.0? |
 | [old-scripts-on-0.9.0.md](old-scripts-on-0.9.0.md) | Do the bugs that the testers of earlier releases staged stay fixed in 0.9.0? |
 | [outside-check-0.9.0.md](outside-check-0.9.0.md) | Do the promises hold for the new clauses, tickets and the voters' word, at 64 replicas and across two sites? |
 | [outside-check-of-0.9.0-disks.md](outside-check-of-0.9.0-disks.md) | What did a tester find in the disks, witnesses, holds and checksums of 0.9.0, and are their tests as strict? |

@@ -1,7 +1,7 @@
 # Planted bugs
 
 A check that has never failed proves little. Each patch in `testing/planted/` is a small bug, and `scripts/planted`
-runs the checks on each. Every one of the 53 is caught by at least one check. [The results for 0.7.0](release-checks-0.7.0-simulator.md#planted-bugs) are with that release's other checks.
+runs the checks on each. Each of the 60 has been caught by at least one check. The results for [0.7.0](release-checks-0.7.0-simulator.md#planted-bugs) and [0.9.0](release-checks-0.9.0.md#planted-bugs) are with those releases' other checks.
 
 ## Results for 0.6.0
 
