@@ -198,6 +198,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [tables-0.7.0.md](tables-0.7.0.md) | What did the manual say of 0.7.0's speed, large tables included? |
 | [figures-0.8.0.md](figures-0.8.0.md) | What did the fixes of 0.8.0 cost in speed? |
 | [tables-0.8.0.md](tables-0.8.0.md) | What did the manual say of 0.8.0's speed? |
+| [figures-0.9.0.md](figures-0.9.0.md) | What did 0.9.0 gain over 0.8.0, and what got slower? |
 | [outside-check-0.5.0.md](outside-check-0.5.0.md) | What did the torture, the simulator, an upgrade and power cuts show of release 0.5.0? |
 | [outside-check-0.5.1.md](outside-check-0.5.1.md) | What did the same checks, and a rolling upgrade, show of release 0.5.1? |
 | [outside-check-0.7.0.md](outside-check-0.7.0.md) | Do the promises hold through death notices, real power cuts and switches, and what was not checked? |

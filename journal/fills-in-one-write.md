@@ -72,4 +72,4 @@ On those cores, the [tutorial's](../docs/guide/tutorial.md) gateways approved an
 
 The aim was half that of plain sums. On one position that stays long, as in the trading day, averages ran at 0.81 to 1.01 of it. With an order and a sweeper they ran at 0.51 to 0.59 of sums that remove an order too, and at 0.25 to 0.34 of bare sums.
 
-**A position that may change sign misses the aim,** at 0.20 to 0.28. It takes three `IF`s and a spare field, because one of its three cases has two bounds. That is 740 bytes of encoded request against 160, and on two starved cores the rate followed those bytes: every thread's time rose alike, and drafting and parsing were under 4% of the samples. Disks in memory changed little. It has not been timed on polling cores.
+**A position that may change sign misses the aim,** at 0.20 to 0.28. It takes three `IF`s and a spare field, because one of its three cases has two bounds. That is 740 bytes of encoded request against 160, and on two starved cores the rate followed those bytes: every thread's time rose alike, and drafting and parsing were under 4% of the samples. Disks in memory changed little. It has not been timed on polling cores, and [the manual](../docs/performance.md#fills) has the rates on quiet ones.
