@@ -41,9 +41,9 @@ In two of 0.8.0's runs on 16 replicas the host withheld 1.4 and 1.5% of the time
 | Writes resume after a freeze, median ms | 6.9, 6.7, 6.9 | 15.5, 15.0, 15.3 | 2.2 | [The longer wait](voters-word.md#the-wait-before-an-election), by design |
 | The same after a kill with no death notice | 7.5, 7.6, 8.0 | 16.1, 15.8, 16.3 | 2.1 | The same |
 | The longest refusal after a freeze, ms | 6.3, 5.0, 5.9 | 1.1, 0.6, **34.2** | | One run's worst try, which was not traced. 0.8.0 had one of 30.1 after a kill. |
-| The whole load on 64 replicas, million writes/s | 0.66, 0.78, 0.65 | 0.45, 0.49, 0.49 | **0.74** | Not traced. Its `fields` writes are now numbered. |
-| Its reads, million/s | 19.4, 14.4, 14.5 | 12.6, 16.8, 12.5 | 0.87 | Not traced |
-| 16 replicas, of 3 million `fields` writes/s | 3.00, 2.60, 2.46 | 1.94, 2.66, 2.18 | 0.84 | The same numbering, perhaps. In two runs the limit was `ONCE`'s window, and the disk is shared. |
+| The whole load on 64 replicas, million writes/s | 0.66, 0.78, 0.65 | 0.45, 0.49, 0.49 | **0.74** | [Its writes are now numbered.](#with-numbered-writes-on-both-sides) |
+| Its reads, million/s | 19.4, 14.4, 14.5 | 12.6, 16.8, 12.5 | 0.87 | It did not recur in the second series. |
+| 16 replicas, of 3 million `fields` writes/s | 3.00, 2.60, 2.46 | 1.94, 2.66, 2.18 | 0.84 | The same numbering |
 | Reads refused in the flood of 8 replicas, % | 0.04, 0.01, 0.04 | 0.17, 0.06, 0.07 | 1.9 | Not traced |
 | Reads refused in the flood of 64, % | 1.1, 0.05, 0.03 | 0.36, 0.07, 0.56 | | [K1560](bugs/K1560-more-refusals-on-saturated-cores.md) |
 | Reads served there, of a million a second | 0.21, 0.29, 0.26 | 0.04, 0.15, 0.08 | 0.31 | Not traced. |
@@ -51,9 +51,23 @@ In two of 0.8.0's runs on 16 replicas the host withheld 1.4 and 1.5% of the time
 | The same from Java | 1,281, 1,135, 1,207 | 2,052, 2,157, 2,080 | 1.7 | The same |
 | A pipelined write from Java, ns | 2,298, 2,033, 2,028 | 2,379, 2,186, 2,773 | 1.2 | Not traced |
 
+## With numbered writes on both sides
+
+The two slower rates of `fields` might be the product's or the load's. So 0.8.0, with and without `--once`, took turns with `82aa751c` on another such machine. The seeds were the same, each run had a fresh lab, and no answer was wrong.
+
+| Figure | 0.8.0 | 0.8.0 with `--once` | 0.9.0 |
+|---|---|---|---|
+| The whole load on 64 replicas, million writes/s | 0.69, 0.78, 0.75 | 0.42, 0.44, 0.46 | 0.49, 0.59, 0.43 |
+| Its reads, million/s | 9.4, 17.5, 12.5 | 14.4, 16.4, 17.7 | 13.9, 16.7, 18.4 |
+| Refused, % | 0.009, 0.0003, 0.002 | 0.006, 0.003, 0.001 | 0.005, 0.002, 0.002 |
+| `apply_to_serve`, µs | 205 / 4,129; 182 / 406; 188 / 406 | 178 / 442; 193 / 532; 172 / 393 | 180 / 410; 172 / 369; 184 / 2,195 |
+| 16 replicas, of 3 million writes/s | 3.00, 2.54, 2.20 | 2.18, 2.44, 1.75 | 2.05, 2.97, 2.05 |
+
+**So numbering accounts for both.** With it, 0.8.0 is no faster than 0.9.0, and on 16 replicas `ONCE`'s window limited all five numbered runs that missed the rate. Unnumbered writes were not timed on 0.9.0, whose benchmark sends none.
+
 ## Every run
 
-Each line is one run. `w` is thousands of writes a second, `r` millions of reads, and `x` the percentage refused. `s`, `a` and `k` are `send_to_serve`, `apply_to_serve` and the acknowledgement, as p50/p99 in µs.
+These are the first series. Each line is one run. `w` is thousands of writes a second, `r` millions of reads, and `x` the percentage refused. `s`, `a` and `k` are `send_to_serve`, `apply_to_serve` and the acknowledgement, as p50/p99 in µs.
 `N` marks a run that missed 98% of a rate, with the start of its `limit`, and `st` the percentage that the host withheld, if over 0.5.
 
 | Name | Run |
