@@ -202,4 +202,7 @@ Pausing the nodes did not work, since the client needs a round trip before it se
 A sender that shares its core with a busy thread yields its whole turn, so it never sends, and `SendersDuty` waits for it in vain. Beside two busy loops those tests failed at once, and at the highest priority they passed 744 times.
 And by reading, a client passes over a scripted node that takes 50 ms to answer, so the next node gets the wrong lines of its script. Both kinds now run at that priority, with their assertions and limits unchanged.
 
+**A byte of padding.** `TwoKinds.GiveTheSameDraftAndHashOrTheSameError` has fixed seeds, yet it passed in one checkout and failed 192 times of 192 in another. Valgrind showed that a draft's checksum took in the unset last byte of each `Draft::Write`.
+A node checks that sum against the same bytes, so it came to no harm, but two equal drafts could have different sums. That byte is now zero.
+
 Eight labs now run at once, where eleven did. They end at about the same time as the work without timers beside them.
