@@ -177,3 +177,9 @@ def test_a_copy_gets_its_first_outcome_whatever_became_of_its_layout(lab, client
             other = [{"exposure": "limit", "limit": "exposure"}.get(word, word) for word in write]
             assert "different write" in refusal(client, *other)
         assert client.call("READ", "account:7") == [last, None]
+
+
+def test_declarations_leave_the_operators_commands_their_places(lab):
+    client = lab.client(patience=30)
+    client.declare(*(f"kind{kind}:? INT" for kind in range(20)), "DROP kind0:?")
+    assert client.call("ONCENAMES") == []

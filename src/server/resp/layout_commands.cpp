@@ -86,7 +86,6 @@ Wait Session::start_scan(const std::shared_ptr<Declaration::Scan>& scan) {
         return std::nullopt;
       },
       BackgroundCommand::Output::encoded);
-  ++context_.backgrounds;
   return Wait::background;
 }
 

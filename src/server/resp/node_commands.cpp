@@ -8,9 +8,15 @@
 namespace tidecast::resp {
 namespace {
 
-constexpr std::size_t kMostBackgroundCommands = 16;  // For each server thread.
-static_assert(snapshot::Feed::kMostTaps < kMostBackgroundCommands,
+static_assert(snapshot::Feed::kMostTaps < Context::kMostBackgroundCommands,
               "streams leave room for HANDOVER and CAPACITY");
+
+// The share goes back when the job ends, however that happens.
+BackgroundCommand::Job holding(const Ration::Share& share, BackgroundCommand::Job job) {
+  return [share, job = std::move(job)](const Sink& sink, const std::stop_token& stop) {
+    return job(sink, stop);
+  };
+}
 
 Ration::Share take_place(ExportPlaces& places, const std::string& user, Role role) {
   Ration::Share place = places.for_all.take(user);
@@ -198,18 +204,16 @@ Wait Session::export_keys(Words words) {
 BackgroundCommand::Job Session::with_file(BackgroundCommand::Job job) {
   const Ration::Share file = context_.services.files.take();
   if (!file) fail("ERR busy: clients hold all the open files that this node can spare");
-  return
-      [file, job = std::move(job)](const Sink& sink, const std::stop_token& stop) { return job(sink, stop); };
+  return holding(file, std::move(job));
 }
 
 Wait Session::start_background(BackgroundCommand::Job job, BackgroundCommand::Output output) {
-  if (context_.backgrounds >= kMostBackgroundCommands) {
+  const Ration::Share place = context_.backgrounds.take();
+  if (!place) {
     fail("ERR busy: {} SNAPSHOT, ONCENAMES, CAPACITY, RETIRE or HANDOVER commands are already running",
-         kMostBackgroundCommands);
+         Context::kMostBackgroundCommands);
   }
-  launch(std::move(job), output);
-  ++context_.backgrounds;
-  is_background_counted_ = true;
+  launch(holding(place, std::move(job)), output);
   return Wait::turn;
 }
 
@@ -233,7 +237,6 @@ Wait Session::attend_background() {
 }
 
 void Session::end_background() {
-  if (std::exchange(is_background_counted_, false)) --context_.backgrounds;
   context_.memory.refund(std::exchange(large_read_bytes_, 0));
   background_.reset();
   streamed_at_.reset();

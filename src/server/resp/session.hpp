@@ -219,7 +219,6 @@ class Session {
   std::unique_ptr<Declaring> declaring_;  // For the LAYOUT that is to be offered again.
   std::shared_ptr<RetireOrder> retire_order_;
   std::unique_ptr<BackgroundCommand> background_;
-  bool is_background_counted_ = false;        // Large reads and exports have limits of their own.
   std::size_t large_read_bytes_ = 0;          // Charged to the budget, if the background command is a read.
   std::optional<Instant> streamed_at_;        // When it last had bytes to send, if it is a stream.
   std::unique_ptr<feed::Consumer> consumer_;  // From its first CHANGES on.
