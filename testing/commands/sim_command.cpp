@@ -105,6 +105,8 @@ const Command kSim("sim", "Run the protocol on simulated machines, under seeded 
       ->check(CLI::Range(kVoters - 1, kMaxNodes - 1));
   app.add_flag("--forgets", options->sweep.fixed.has_forgets,
                "Add a client that forgets and reuses its name");
+  app.add_flag("--layouts", options->sweep.fixed.has_layouts,
+               "Add a client that changes the layouts, and give the sequencer several threads");
   app.add_flag("--two-sites", options->sweep.fixed.has_two_sites,
                "Add a second site, and an operator who pairs, switches and promotes");
   app.add_flag("--crashes", options->sweep.fixed.has_crashes,

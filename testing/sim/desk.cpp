@@ -6,6 +6,8 @@ std::shared_ptr<Batch> Batch::alone(const Write& write, const Version& known, Co
   auto batch =
       std::make_shared<Batch>(Batch{.writes = {write}, .connection = std::move(connection), .known = &known});
   write.encode(batch->requests);
+  if (write.purpose != writes::Purpose::writes)
+    batch->basis = writes::Basis(layout_list(write.layouts), write.purpose);
   return batch;
 }
 
@@ -40,6 +42,8 @@ void Desk::show(Held& held) {
         write.request && write.request <= oracle_.last_of(ticket.epoch).last_requests[write.client];
     world_.count(Event::late_copy, write.client == kReused && write.request &&
                                        batch.outcomes[i].status == writes::Status::fenced_in_doubt);
+    world_.count(Event::declaration, write.purpose == writes::Purpose::declaration &&
+                                         batch.outcomes[i].status == writes::Status::confirmed);
     const Version* before = &oracle_.last_of(ticket.epoch);
     batch.decided = &oracle_.on_decided(ticket.epoch, write, batch.outcomes.at(i));
     if (!held.first && batch.decided != before) held.first = batch.decided;

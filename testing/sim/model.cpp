@@ -3,6 +3,8 @@
 #include <string>
 #include <utility>
 
+#include "layouts/test_layouts.hpp"
+
 namespace tidecast::sim {
 namespace {
 
@@ -34,6 +36,12 @@ GuardReason run_step(const Write::Step& step, Version& next) {
 
 }  // namespace
 
+const layouts::Layouts& layout_list(std::size_t index) {
+  static const std::array<layouts::Layouts, kLayoutLists> kLists{
+      layouts::Layouts(), layouts::test::active({"z:? INT"}), layouts::test::active({"z:? INT", "y:? INT"})};
+  return kLists[index];
+}
+
 bool Value::matches(std::optional<std::string_view> bytes) const {
   if (!bytes || size == 0) return !bytes && size == 0;
   if (bytes->size() != size || load<std::int64_t>(to_bytes(*bytes).data()) != number) return false;
@@ -49,6 +57,10 @@ void Write::encode(Buffer& requests) const {
                                 : client == kContested ? kContestedName
                                                        : kClients[client];
   if (is_forget) clauses.push_back({.verb = Verb::forget, .key = kReusedName});
+  if (purpose == writes::Purpose::declaration) {
+    const std::string& entry = values.emplace_back(layout_list((layouts + 1) % kLayoutLists).entry());
+    clauses.push_back({.verb = Verb::put, .key = layouts::kLayoutsKey, .bytes = entry});
+  }
   if (is_claim) clauses.push_back({.verb = Verb::claim, .key = name, .number = token, .claim = claim});
   if (request)
     clauses.push_back(
@@ -65,7 +77,8 @@ void Write::encode(Buffer& requests) const {
 }
 
 Version Version::child() {
-  return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim, reused_claim, {}, moves};
+  return {this,          depth + 1, epoch,        sequence, last_span, values,
+          last_requests, claim,     reused_claim, {},       layouts,   moves};
 }
 
 bool Version::skips(Sequence number) const {
@@ -76,6 +89,10 @@ bool Version::skips(Sequence number) const {
 }
 
 Version::Decision Version::decide(const Write& write) {
+  if (write.purpose != writes::Purpose::writes && write.layouts != layouts)
+    return {{.status = Status::other_layouts, .number = sequence.value}};
+  if (write.purpose == writes::Purpose::question)
+    return {{.status = Status::confirmed, .number = sequence.value}};
   const std::uint64_t last = last_requests[write.client];
   const bool is_holder = write.token != 0 && write.token == claim.token;
   if (write.client == kContested && write.claim != claim.number) {
@@ -104,6 +121,10 @@ Version::Decision Version::decide(const Write& write) {
   } else if (write.is_claim) {
     if (!is_holder) next.claim = {0, claim.number, last, write.token, next.sequence.value};
     next.claim.number = next.sequence.value;
+  }
+  if (write.purpose == writes::Purpose::declaration) {
+    next.layouts = (layouts + 1) % kLayoutLists;
+    next.outcome.status = Status::confirmed;
   }
   if (write.is_forget) next.reused_claim = next.last_requests[kReused] = 0;
   std::uint16_t clause = write.request ? 1 : 0;

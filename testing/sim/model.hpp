@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/clock.hpp"
+#include "writes/basis.hpp"
 #include "writes/request.hpp"
 
 namespace tidecast::sim {
@@ -18,6 +19,10 @@ constexpr std::string_view kContestedName = "dee";
 // And one whose name is claimed only while it is free, and then forgotten.
 constexpr std::uint8_t kReused = kContested + 1;
 constexpr std::string_view kReusedName = "eve";
+
+// The lists of layouts that follow each other in a circle. The first is empty, and none covers one of kKeys.
+constexpr std::size_t kLayoutLists = 3;
+const layouts::Layouts& layout_list(std::size_t index);
 
 // Its bytes are `number`, then `fill` up to `size`.
 struct Value {
@@ -42,6 +47,9 @@ struct Write {
   bool is_claim = false;
   std::int64_t token = 0;  // Of a claim.
   bool is_forget = false;  // Of the reused name.
+  writes::Purpose purpose = writes::Purpose::writes;
+  std::size_t layouts =
+      0;  // The list that it takes to be in force. A declaration puts the next in its place.
 
   void encode(Buffer& requests) const;
 };
@@ -66,6 +74,7 @@ struct Version {
   std::uint64_t reused_claim = 0;
   writes::Outcome outcome;  // Of the write that made it.
 
+  std::size_t layouts = 0;
   std::uint64_t moves = 0;            // Of its site.
   const Version* original = nullptr;  // Of a write: itself, or what it copies from the site that decided it.
   bool is_site_record = false;

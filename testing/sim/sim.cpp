@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/fd.hpp"
+#include "sim/declarer.hpp"
 #include "sim/pool.hpp"
 #include "sim/rollout.hpp"
 #include "sim/stalls.hpp"
@@ -45,6 +46,7 @@ Result simulate(std::uint64_t seed, const Fixed& fixed) {
     scenario.faults_end *= 2;
     scenario.fault_gap *= 2;
   }
+  if (fixed.has_layouts) Declarer::adapt(world.dice, scenario);
   if (fixed.has_two_sites) TwoSites::adapt(world.dice, scenario);
   world.note("{}", scenario.describe());
   std::string failure;
@@ -57,6 +59,8 @@ Result simulate(std::uint64_t seed, const Fixed& fixed) {
       Trial trial(world, scenario);
       std::optional<Pool> pool;
       if (fixed.has_forgets) pool.emplace(trial.cluster);
+      std::optional<Declarer> declarer;
+      if (fixed.has_layouts) declarer.emplace(trial.cluster);
       if (fixed.has_stalls) plan_stalls(trial.cluster);
       std::optional<Rollout> rollout;
       if (fixed.has_rollout) rollout.emplace(trial.cluster).play();

@@ -22,6 +22,7 @@ struct Fixed {
   std::optional<NodeId> replicas;
   std::size_t history_length = log::History::kMost;
   bool has_forgets = false;
+  bool has_layouts = false;
   bool has_two_sites = false;
   bool has_crashes = false;
   bool has_stalls = false;

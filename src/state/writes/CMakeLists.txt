@@ -1,2 +1,5 @@
 find_package(OpenSSL REQUIRED)
 tidecast_layer(writes USES layouts log table LIBS OpenSSL::Crypto TEST_PARTS 4)
+if(TIDECAST_TESTS)
+  target_link_libraries(writes_test PRIVATE tidecast_groups)
+endif()

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/coverage.hpp"
+#include "base/error.hpp"
 #include "base/prefetch.hpp"
 
 namespace tidecast::writes {
@@ -129,6 +130,12 @@ bool Crew::has_changed() {
   return true;
 }
 
+std::uint64_t Crew::digest() const {
+  std::uint64_t sum = 0;
+  for (const auto& shard : shards()) sum += shard->report.digest;
+  return sum;
+}
+
 void Crew::fetch_findings() {
   for (const auto& shard : shards()) {
     if (shard->report.found.load(std::memory_order_acquire) != routed_ + 1) continue;
@@ -137,12 +144,16 @@ void Crew::fetch_findings() {
   }
 }
 
-std::span<const Finding> Crew::findings(std::size_t slots) {
-  const std::size_t side = routed_ % 2;
+std::span<const Finding> Crew::findings(const Draft::Keys& keys) {
+  require(is_shared_out_, "the shards' findings lapse once the table is gathered");
+  const std::size_t side = routed_ % 2, slots = keys.slots.size();
+  std::size_t found = 0;
   for (const auto& shard : shards()) {
     const std::span findings = shard->report.findings[side];
     prefetch_lines(findings.data(), findings.size_bytes());
+    found += findings.size();
   }
+  require(found + keys.receipts == slots, "the shards have a finding for each slot of the batch");
   if (findings_[side].size() < slots) findings_[side].resize(slots);
   if (routes_.size() < slots) routes_.resize(slots);
   Finding* const all = findings_[side].data();

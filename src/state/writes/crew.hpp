@@ -66,7 +66,7 @@ class Crew {
   void await_changes();
   // Optional, some time before findings().
   void fetch_findings();
-  std::span<const Finding> findings(std::size_t slots);
+  std::span<const Finding> findings(const Draft::Keys& keys);
   // False if the puts need more room than the table was shared out with.
   [[nodiscard]] bool route(const Evaluator& evaluator, std::span<const Draft::Slot> slots);
   void order(std::span<const Sum> sums, Sequence applied);
@@ -74,6 +74,8 @@ class Crew {
   // What the other threads have added to the first store's, as of the last batch that is changed.
   const table::Totals& totals() const { return totals_; }
   std::size_t undo_bytes() const { return undo_bytes_; }
+  // Of what the table held for that batch's slots, just before its changes. It outlasts a gather().
+  std::uint64_t digest() const;
   // Only once the table is gathered.
   void retire(Sequence applied);
 

@@ -32,6 +32,8 @@ struct alignas(2 * kCacheLine) Run {
   std::size_t earlier_outcomes = 0;
   Sequence before, last;
   std::uint64_t freed = 0;
+  // The digest of the shards' findings, if they have decided it, until the sequencer looks for itself.
+  std::optional<std::uint64_t> believed;
   bool has_read_past_head = false;      // Of its requests.
   std::optional<table::Totals> totals;  // Once it is sealed, unless it has met damage.
   BatchLog log;

@@ -150,6 +150,7 @@ void Shard::take_orders() {
   // The sequencer has taken these lines, and is done with them.
   const std::span findings = lot(changed_).keys.findings();
   prefetch_lines<Intent::write>(findings.data(), findings.size_bytes() + 2 * kCacheLine);
+  digest_ = lot(changed_).keys.digest_in(store_);
   made_ = urgent_ = 0;
   is_changing_ = true;
   const std::uint64_t late_keys = begun_ > found_ ? lot(found_).late_keys : 0;
@@ -182,6 +183,7 @@ bool Shard::change_rest() {
   report.used = store_.totals().used;
   report.keys = store_.totals().keys;
   report.undo_bytes = undo_.bytes();
+  report.digest = digest_;
   report.changed.store(++changed_, std::memory_order_release);
   return true;
 }
@@ -190,6 +192,7 @@ bool Shard::finish_in(table::Store& store) {
   lookahead_.finish();
   if (!has_orders()) return true;
   cover<"crew: gathered with changes left">();
+  report.digest = is_changing_ ? digest_ : lot(changed_).keys.digest_in(store);
   const std::span<const Order> left = is_changing_ ? std::span(changes_).subspan(made_) : orders.changes;
   return std::ranges::all_of(left,
                              [&](const Order& order) { return lot(changed_).keys.change_in(store, order); });

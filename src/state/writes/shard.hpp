@@ -39,6 +39,7 @@ class Shard {
     // These are its store's.
     std::uint64_t hash = 0, used = 0, keys = 0;
     std::size_t undo_bytes = 0;
+    std::uint64_t digest = 0;  // Of its slots, just before the last changes.
   };
 
   Shard(table::Table& table, const table::Shares& shares, std::size_t share, const Notices& notices);
@@ -98,6 +99,7 @@ class Shard {
   bool is_changing_ = false;    // It has taken that last one's orders,
   std::vector<Order> changes_;  // which are these, with the urgent ones first.
   std::size_t urgent_ = 0, made_ = 0;
+  std::uint64_t digest_ = 0;
   bool is_stuck_ = false;
   std::vector<Draft::Index> own_;
 };
