@@ -29,7 +29,7 @@ A mock server applied the first write and held its reply back, and redis-py 4.3 
 - **A ticket is a counter with a seal,** which is 63 bits of its AES under a random key. With a bare counter, a limited login could spend the ticket of someone's kill switch.
   An integer below 2^53 with a random start was also considered: another process's ticket would pass about once in 2^29 fail-overs.
 - **A ring of 2 MiB marks the spent ones.** Each word has 32 marks and their lap, so one compare-and-swap spends a ticket, and nothing is ever cleared. Asking for tickets expires none: only spending one a lap later does.
-- **`UNKNOWN` for a ticket leaves the connection usable,** unlike that of a deposed primary. Otherwise a pool's next write, of another caller, would get `NOTPRIMARY` from the primary. The price is that a write in doubt may take effect after one that was sent behind it.
+- **`UNKNOWN` for a ticket leaves the connection usable,** unlike that of a deposed primary. Otherwise a pool's next write, of another caller, would get `NOTPRIMARY` from the primary. The price was that a write in doubt could take effect after one that was sent behind it, until [K2101](bugs/K2101-write-in-doubt-undoes-a-later-one.md) gave each ticket four states.
 
 ## The rest of the kind
 

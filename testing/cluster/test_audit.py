@@ -118,7 +118,7 @@ def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811
 def test_so_is_each_command_that_the_guide_reserves_for_an_admin(lab, connect):  # noqa: F811
     arguments = {"HANDOVER": "0", "STOPLOCK": "7 3", "CAPACITY": "1", "RETIRE": "4",
                  "SITE": f"SWITCH TICKET {connect('ops').execute_command('TICKET').decode()}",
-                 "ONCENAMES": "", "SNAPSHOT": "NONSENSE", "CHANGES": "NEXT RAW", "UPGRADE": "7"}
+                 "ONCENAMES": "", "SNAPSHOT": "NONSENSE", "CHANGES": "NOW RAW", "UPGRADE": "7"}
     guide = (Path(__file__).parents[2] / "docs/guide/security.md").read_text()
     row, = re.findall(r"(?m)^\| `admin` \|(.*)", guide)
     for command in sorted(set(re.findall("`([A-Z]+)`", row)) - {"RAW"}):
@@ -129,8 +129,8 @@ def test_so_is_each_command_that_the_guide_reserves_for_an_admin(lab, connect): 
 
 def test_each_user_s_first_raw_changes_are_logged_wherever_they_start(lab, connect):  # noqa: F811
     commands = connect("desk").pipeline(transaction=False)
-    for command in ["CHANGES NOW", f"AUTH ops {SECRETS['ops']}", "CHANGES NEXT RAW", "CHANGES NEXT RAW",
-                    "HANDOVER 0"]:
+    for command in ["CLIENT RAW", "CHANGES NOW", f"AUTH ops {SECRETS['ops']}", "CHANGES NEXT RAW",
+                    "CHANGES NEXT RAW", "HANDOVER 0"]:
         commands.execute_command(command)
     commands.execute()
     eventually(lambda: "runs HANDOVER" in lab.log(0))

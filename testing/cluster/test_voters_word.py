@@ -42,7 +42,7 @@ def test_a_node_serves_for_25_ms_of_silence_and_shows_the_age(cluster, node):
     written = cluster.call(cluster.await_primary(), "PUT", "limit", "7")
     cluster.outlast_the_bound()
     with cluster.reader(node, "resp") as reader:
-        reader.call("CLIENT", "AGES")
+        reader.call("CLIENT", "SETNAME", "+ages")
 
         def serves_beyond_the_bound():
             replies = served_in_a_silence(cluster, lambda: reader.read("limit"))
@@ -57,8 +57,7 @@ def test_a_node_serves_for_25_ms_of_silence_and_shows_the_age(cluster, node):
 
 def test_a_reader_with_a_limit_of_its_own_is_refused_while_others_are_served(cluster):
     with cluster.reader(REPLICA, "resp") as reader:
-        reader.call("CLIENT", "AGES")
-        reader.call("MAXAGE", BOUND_US)
+        reader.call("CLIENT", "SETNAME", f"+ages+maxage={BOUND_US}")
 
         def is_refused_for_its_age():
             replies = served_in_a_silence(cluster, lambda: reader.read("limit"))

@@ -177,8 +177,9 @@ Consumer::Step Consumer::decide(const Moment& moment) {
     const bool has_moved = pending.place->after > told_->place.after;
     if ((is_current || has_moved) && (is_stale || waited >= pending.request.wait)) return Step::reply;
   } else if (is_current && waited >= std::max(pending.request.wait, kGrace)) {
-    fail("BEHIND this node does not know write {} to be acknowledged, and its newest is {}",
-         pending.place->after.value, moment.newest->value);
+    fail(
+        "BEHIND this node does not know write {} to be acknowledged, and its newest is {}: ask again with {}",
+        pending.place->after.value, moment.newest->value, to_string(Cursor{told_->book, told_->place.after}));
   }
   if (is_stale) fail("STALE {} {}", moment.newest ? "loading" : moment.reason, moment.age_us);
   return Step::log;

@@ -7,7 +7,17 @@
 
 namespace tidecast::node {
 
-bool WriteQueue::submit(replication::Peer& peer) {
+bool WriteQueue::has_lost_reign(const replication::Peer& peer) {
+  const bool is_lost = reign_ && peer.epoch() > *reign_ &&
+                       (peer.epoch().value > reign_->value + 1 ||
+                        (!peer.is_primary() && peer.primary(Clock::now()).has_value()));
+  if (is_lost) reign_.reset();
+  if (peer.is_primary()) reign_ = peer.epoch();
+  return is_lost;
+}
+
+bool WriteQueue::submit(replication::Peer& peer, resp::TicketRoll& tickets) {
+  if (has_lost_reign(peer)) tickets.end_reign();
   for (std::size_t index = 0; index < channels_.size(); index++) {
     auto& submitted = channels_[index].submitted;
     for (; submitted.front(); submitted.pop()) {

@@ -17,7 +17,7 @@ class WriteQueue final : replication::Intake::Listener {
   resp::WriteChannel& channel(std::size_t index) { return channels_[index]; }
 
   // Each is true if it moved a batch.
-  bool submit(replication::Peer& peer);
+  bool submit(replication::Peer& peer, resp::TicketRoll& tickets);
   bool answer(const replication::Peer& peer);
   // The node is stopping: whatever is not settled is unknown.
   void abandon();
@@ -25,10 +25,12 @@ class WriteQueue final : replication::Intake::Listener {
  private:
   void on_answered(writes::Batch& batch) override;
   void ring_bells();
+  bool has_lost_reign(const replication::Peer& peer);
 
   std::vector<resp::WriteChannel> channels_;
   std::vector<std::uint8_t> has_answers_;                        // For which its bell has not been rung.
   std::vector<std::pair<writes::Batch*, std::size_t>> arrived_;  // With their channels.
+  std::optional<Epoch> reign_;  // Its last as primary, until another node may have had one.
   replication::Intake intake_{*this};
 };
 

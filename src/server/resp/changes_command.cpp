@@ -133,6 +133,12 @@ bool learn_layouts(Context& context, Sequence write) {
 
 bool Session::begin_changes(Words words) try {
   const auto start = parse_start(words[1]);
+  // A pool repeats a name on all its connections, and lends them to any of its callers.
+  if (std::holds_alternative<feed::Request::Next>(start) && !asked_for_raw_) {
+    fail(
+        "ERR NEXT could skip writes on a pool's connection, so pass the last reply's cursor. A connection "
+        "that one consumer has to itself may send CLIENT RAW first");
+  }
   Options options = parse_options(words.subspan(2));
   if (options.raw) {
     if (!may_copy(role_)) fail("NOPERM CHANGES RAW needs the admin role");
@@ -186,7 +192,7 @@ Wait Session::changes(Words words) {
   if (!may_read && may_await_confirmation()) return Wait::progress;
   const Reading reading = !may_read ? unconfirmed() : context_.reader.read_ranges_after(0, {});
   // The primary answers a write before a read can show it.
-  const Sequence newest{std::max(reading.sequence.value, replies_.last_written())};
+  const Sequence newest{std::max(reading.sequence.value, context_.services.last_answered.load())};
   const feed::Consumer::Moment moment{context_.now, reading ? std::optional(newest) : std::nullopt,
                                       reading.reason, reading.age_us};
   switch (consumer_->advance(moment, room_for_changes_)) {

@@ -56,7 +56,7 @@ TEST_F(Changes, ABadRequestIsExplainedAndNoPipelineGoesOnPastIt) {
 }
 
 TEST_F(Changes, AConsumerThatLeavesDoesNotSitOutItsWait) {
-  connect().expect("CHANGES NOW\nCHANGES NEXT WAIT 60000\n", reply_to(0) + "*0\r\n");
+  connect_raw().expect("CHANGES NOW\nCHANGES NEXT WAIT 60000\n", reply_to(0) + "*0\r\n");
   EXPECT_TRUE(eventually([&] { return node->client_counters.connections == 0; }));
   EXPECT_EQ(log.service.counters().consumers, 0);
 }

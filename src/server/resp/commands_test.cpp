@@ -203,7 +203,7 @@ TEST_F(Commands, ReadsEndWithTheirAgeAndKeepToTheConnectionsLimit) {
   const std::string large(200'000, 'v');
   client.expect(request({"PUT", "large", large}), ":1\r\n");
   node->change([](table::Table& table) { table.serve_until(Clock::now() + 1h, Clock::now() - 20ms); });
-  client.expect("CLIENT AGES\n", "+OK\r\n");
+  client.expect("CLIENT SETNAME desk+ages\nCLIENT AGES\n", "+OK\r\n+OK\r\n");
   const auto expect_age_after = [&](const std::string& sent, const std::string& reply) {
     client.expect(sent, reply);
     EXPECT_THAT(std::stoll(client.line().substr(1)) * 1us,
@@ -215,13 +215,29 @@ TEST_F(Commands, ReadsEndWithTheirAgeAndKeepToTheConnectionsLimit) {
   expect_age_after("READ k k k k k large\n",
                    "*8\r\n:1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$200000\r\n" + large + "\r\n");
 
-  client.expect("MAXAGE 19000\n", "+OK\r\n");
+  client.expect("CLIENT SETNAME desk+maxage=19000+ages\nMAXAGE 19000\nCLIENT SETNAME x\n",
+                repeated("+OK\r\n", 3));
   for (const char* read : {"READ k\n", "READINT n:1 0\n", "LIST k 0\n", "FIND n:?:* 1\n"})
     EXPECT_THAT(client.ask(read), StartsWith("-STALE max_age ")) << read;
   connect().expect("READ k\n", "*2\r\n:1\r\n$-1\r\n");
-  client.expect("MAXAGE 0\n", "+OK\r\n");
+  client.expect("CLIENT SETNAME +MaxAge=3600000000\n", "+OK\r\n");
   expect_age_after("READ k\n", "*3\r\n:1\r\n$-1\r\n");
   EXPECT_THAT(client.ask("MAXAGE -1\n"), StartsWith("-ERR"));
+}
+
+// K2103, K2105
+TEST_F(Commands, WhatAPoolWouldLoseInSilenceIsRefused) {
+  const TestClient client = connect();
+  client.expect("CLIENT SETNAME +bytes\n", "+OK\r\n");
+  EXPECT_THAT(client.ask("CHANGES NEXT\n"), HasSubstr("pass the last reply's cursor"));
+  client.expect("CLIENT RAW\n", "+OK\r\n");
+  EXPECT_THAT(client.ask("MAXAGE 500\n"), HasSubstr("put +maxage=500 in"));
+  EXPECT_THAT(client.ask("CLIENT AGES\n"), HasSubstr("put +ages in"));
+  for (const std::string name : {"+maxage", "+maxage=", "+maxage=1ms", "+maxage:5", "a+max_age=5+bytes"}) {
+    const TestClient misnamed = connect();
+    EXPECT_THAT(misnamed.ask("CLIENT SETNAME " + name + "\nREAD k\n"), HasSubstr("+maxage")) << name;
+    EXPECT_EQ(misnamed.line(), "<closed>");
+  }
 }
 
 TEST_F(Commands, RefusalsAreNamedAndCounted) {

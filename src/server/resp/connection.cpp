@@ -22,7 +22,7 @@ Connection::Connection(Context& context, Arrival arrival)
 }
 
 void Connection::deliver(const WriteBatch& batch) {
-  context_.failed_guards += session_.replies().deliver(batch, context_.table);
+  session_.deliver(batch);
   // A stock client's pool keeps a connection until it closes, and this one can never write again.
   if (batch.only_severed) wind_down();
 }

@@ -55,6 +55,7 @@ Wait Session::submit_write(const auto& clauses, std::span<const std::uint16_t> p
   WriteBuilder::Tally tally;
   const Bytes request = context_.builder.encode(clauses, tally, scope_, *context_.layouts.newest());
   check_identity(request, tally.once.has_value());
+  if (stubs_.has_present()) launch_tickets();
   writer_.uses_once |= tally.once.has_value();
   context_.submitter.add(writer_, request, tally.forgets);
   replies_.await(parts);

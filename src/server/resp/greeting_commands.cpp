@@ -5,7 +5,6 @@ namespace tidecast::resp {
 namespace {
 
 constexpr int kMostFailedLogins = 5;
-constexpr std::size_t kMaxNameBytes = 256;
 // Clients take HELLO's version for Redis's, and this is the first that had HELLO. Below 2.8,
 // StackExchange.Redis stops asking nodes for their roles. INFO gives Tidecast's own version.
 constexpr const char* kRedisVersion = "6.0.0";
@@ -67,10 +66,25 @@ bool Session::renew_role() {
          scope_ == passwords.scope_of(writer_.user);
 }
 
-void Session::set_name(std::string_view name) {
-  if (name.size() > kMaxNameBytes) fail("ERR a connection's name is limited to {} bytes", kMaxNameBytes);
+// A later name lifts no limit, and takes nothing out of the replies.
+void Session::set_name(std::string_view name) try {
+  named_ = NameFlags::of(name);
   name_ = name;
-  has_raw_name_ = name.find("+bytes") != std::string_view::npos;
+  if (named_.max_age_us != 0) ages_.set_limit(named_.max_age_us);
+  if (named_.ages) ages_.show();
+  if (named_.explain) replies_.numbers_guards = replies_.explains = true;
+} catch (const Error&) {
+  quitting_ = true;  // ioredis ignores this error, and would read on with no limit.
+  throw;
+}
+
+// No stock client sends checksums.
+void Session::expect_to_keep(bool is_in_name, std::string_view command, std::string_view flag) const {
+  if (is_in_name || replies_.has_sums()) return;
+  fail(
+      "ERR {} would be lost when a client or its pool opens another connection: put {} in the connection's "
+      "name, through the client's options",
+      command, flag);
 }
 
 Wait Session::auth(Words words) {
@@ -125,6 +139,7 @@ Wait Session::client(Words words) {
     return reply_ok();
   }
   if (is(words[1], "AGES") && words.size() == 2) {
+    expect_to_keep(named_.ages, "CLIENT AGES", "+ages");
     ages_.show();
     return reply_ok();
   }

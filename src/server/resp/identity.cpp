@@ -24,13 +24,26 @@ Words Session::spend_ticket(Words clauses) {
 }
 
 void Session::spend_ticket(std::string_view ticket) {
-  // A request that had to wait is offered again.
-  if (!has_spent_ticket_ && !context_.tickets.spend(ticket)) {
+  if (has_spent_ticket_) return;  // A request that had to wait is offered again.
+  const std::optional<std::uint64_t> number = context_.tickets.number_of(ticket);
+  const TicketRoll::Use use = number ? stubs_.spend(*number) : TicketRoll::Use::copy;
+  if (use == TicketRoll::Use::too_early) throw TooEarly();
+  if (use == TicketRoll::Use::copy) {
     if (transaction_) transaction_->is_in_doubt = true;
     refuse_copy();
   }
   has_spent_ticket_ = true;
   if (transaction_) transaction_->has_ticket = true;
+}
+
+void Session::launch_tickets() {
+  if (!stubs_.launch()) refuse_copy();
+  // This node cannot judge whether another has answered a copy, so it says NOTPRIMARY.
+  context_.submitter.is_unjudged |= stubs_.is_of_ended_reign();
+}
+
+void Session::put_tickets_away() {
+  if (!transaction_ && !background_) stubs_.end_request(replies_.asked(), replies_.answered());
 }
 
 void Session::refuse_copy() {

@@ -240,6 +240,7 @@ void Session::end_background() {
   context_.memory.refund(std::exchange(large_read_bytes_, 0));
   background_.reset();
   streamed_at_.reset();
+  if (!has_spent_ticket_) put_tickets_away();  // Otherwise its request goes on.
 }
 
 }  // namespace tidecast::resp

@@ -575,7 +575,9 @@ Wait Session::patience(Words words) {
 }
 
 Wait Session::max_age(Words words) {
-  ages_.set_limit(to_number(words[1], "an age, in microseconds,", 0, INT64_MAX));
+  const std::chrono::microseconds limit(to_number(words[1], "an age, in microseconds,", 0, INT64_MAX));
+  expect_to_keep(limit == ages_.limit(), "MAXAGE", fmt::format("+maxage={}", limit.count()));
+  ages_.set_limit(limit.count());
   return reply_ok();
 }
 

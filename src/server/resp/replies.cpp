@@ -153,7 +153,7 @@ std::uint64_t Replies::next_marked() const {
 }
 
 void Replies::encode_applied(const writes::Outcome& outcome, Encoder out) const {
-  if (outcome.skipped == 0 || !explains) return out.integer(outcome.number);
+  if (outcome.skipped == 0) return out.integer(outcome.number);
   out.array(2);
   out.integer(outcome.number);
   out.integer(outcome.skipped);

@@ -37,6 +37,8 @@ class Replies {
   // its place empty. The table says whether a refusal is the whole site's.
   std::size_t deliver(const WriteBatch& batch, const table::View& table);
 
+  std::uint64_t asked() const { return asked_; }
+  std::uint64_t answered() const { return answered_; }
   std::uint64_t awaited() const { return asked_ - answered_; }
   // The highest number that this connection's writes were given.
   std::uint64_t last_written() const { return last_written_; }

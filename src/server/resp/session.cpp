@@ -162,10 +162,13 @@ Wait Session::answer(auto dispatch) {
     replies_.end_reply(before);
   } catch (const Error& error) {
     reject(with_code(error.what()));
+  } catch (const TooEarly&) {
+    wait = Wait::later;
   }
   if (wait == Wait::nothing || wait == Wait::turn) {
     patience_.stop();
     is_logged_ = has_spent_ticket_ = false;
+    if (stubs_.has_present()) put_tickets_away();
   }
   if (waiting_read_ && wait != Wait::progress) end_waiting_read();
   return wait;
@@ -219,6 +222,12 @@ Wait Session::dispatch(Words words) {
   return (this->*found->run)(words);
 }
 
+void Session::deliver(const WriteBatch& batch) {
+  context_.failed_guards += replies_.deliver(batch, context_.table);
+  context_.services.on_answer(replies_.last_decided());
+  stubs_.on_answers(replies_.answered());
+}
+
 void Session::reject(std::string_view error) {
   const std::size_t before = replies_.encoded_bytes();
   replies_.next().error(error);
@@ -237,6 +246,7 @@ void Session::drop_request() {
   declaring_.reset();
   login_.reset();
   consumer_.reset();
+  put_tickets_away();
   end_waiting_read();
   grant_.leave_line();
   grant_.release();

@@ -7,6 +7,7 @@
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
 #include "resp/declaration.hpp"
+#include "resp/name_flags.hpp"
 #include "resp/patience.hpp"
 #include "resp/replies.hpp"
 #include "resp/transaction.hpp"
@@ -32,6 +33,8 @@ class Session {
     replies_.take_tag(tag, is_binary);
     asked_for_raw_ = true;
   }
+  // Takes the node's answers to its oldest writes.
+  void deliver(const WriteBatch& batch);
   // Answers a request with an error.
   void reject(std::string_view error);
   // Reads that arrive from now on get a fresh allowance of patience.
@@ -142,10 +145,21 @@ class Session {
     KnownLayouts::Shared layouts{};  // What the sequencer was last asked to confirm, or null.
   };
 
+  struct RemoteWait {
+    Instant began;
+    SequenceNumber wanted;  // Zero until the node can tell which write that stands for.
+  };
+
   Wait answer_site(std::string_view question);
-  // Returns the clauses that follow the ticket, if there is one. All four throw an Error for the client.
+  // The node has yet to answer another copy, so the request must be offered again.
+  struct TooEarly : std::exception {};
+  void put_tickets_away();
+  // Returns the clauses that follow the ticket, if there is one. All five throw an Error for the client, and
+  // the first two TooEarly.
   Words spend_ticket(Words clauses);
   void spend_ticket(std::string_view ticket);
+  // Just before the request goes to the node.
+  void launch_tickets();
   [[noreturn]] static void refuse_copy();
   void check_identity(Bytes request, bool has_once) const;
   Wait room_to_write();
@@ -167,7 +181,7 @@ class Session {
   Wait serve_integers(SequenceNumber after, Words words);
   Encoder encoder_with_room(std::size_t size);
   // Whether it gets stored bytes. Otherwise see plain.hpp.
-  bool is_raw() const { return asked_for_raw_ || has_raw_name_; }
+  bool is_raw() const { return asked_for_raw_ || named_.bytes; }
   void require_raw(std::string_view command) const;
   Wait serve_queued_reads();
   Reading read_table(SequenceNumber after, Reader::Ranges ranges);
@@ -192,6 +206,8 @@ class Session {
   std::size_t room_for_changes() const;
   void check_scope(Reader::Ranges ranges) const;
   void set_name(std::string_view name);
+  // Throws an Error for the client, unless no pool or reconnection can lose this setting in silence.
+  void expect_to_keep(bool is_in_name, std::string_view command, std::string_view flag) const;
   BackgroundCommand::Job with_file(BackgroundCommand::Job job);
   Wait start_background(BackgroundCommand::Job job,
                         BackgroundCommand::Output output = BackgroundCommand::Output::bulk_strings);
@@ -210,6 +226,7 @@ class Session {
   Ages ages_;
   Instant received_at_ = Instant::min();  // Its last requests, if the node confirms reads.
   Grant grant_;
+  Stubs stubs_{context_.services.backend.ticket_roll};
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
   bool is_logged_ = false;                     // The request that is to be offered again.
   bool has_spent_ticket_ = false;              // Likewise.
@@ -227,13 +244,13 @@ class Session {
   std::optional<std::string> copying_user_;  // Of the last CHANGES, if that was RAW.
   feed::RawReaders::Place raw_reader_;       // Likewise.
   std::shared_ptr<Inquiry> inquiry_;         // Both likewise.
-  std::optional<Instant> remote_wanted_;
+  std::optional<RemoteWait> remote_wait_;
   bool quitting_ = false;
   int failed_logins_ = 0;
   bool asked_for_raw_ = false;  // With CLIENT RAW.
   std::uint64_t id_;
   std::string name_;
-  bool has_raw_name_ = false;  // Pools and reconnections repeat a name, but no CLIENT RAW.
+  NameFlags named_;
   Writer writer_;
   std::optional<Instant> held_since_;  // While a write waits for room.
 };

@@ -38,6 +38,8 @@ Wait Session::site(Words words) {
         "reply of TICKET, or run tidecast site");
   }
   if (!log_command(words)) return Wait::later;
+  launch_tickets();
+  if (stubs_.is_of_ended_reign()) fail("NOTPRIMARY");
   return start_background(
       [&backend = context_.services.backend, order](const Sink&, const std::stop_token& stop) {
         return backend.order_site(order, stop).value;
@@ -66,13 +68,11 @@ Wait Session::answer_site(std::string_view question) {
 Wait Session::wait_remote(Words words) {
   const SequenceNumber named = to_sequence(words[1]);
   const Duration most = to_number(words[2], "a wait in milliseconds", 0, kLongestWait / 1ms) * 1ms;
-  const SequenceNumber wanted =
-      named == 0 ? SequenceNumber(replies_.last_decided(), context_.table.header().book) : named;
-  if (wanted == 0) fail("ERR this connection has made no write, so give the write's number");
-  const Instant began = std::exchange(remote_wanted_, std::nullopt).value_or(context_.now);
-  const auto park = [&](Wait wait) {
-    remote_wanted_ = began;
-    return wait;
+  RemoteWait wait = std::exchange(remote_wait_, std::nullopt).value_or(RemoteWait{context_.now, named});
+  SequenceNumber& wanted = wait.wanted;
+  const auto park = [&](Wait until) {
+    remote_wait_ = wait;
+    return until;
   };
 
   if (state_wanted_ && !context_.services.backend.refresh(*state_wanted_)) return park(Wait::progress);
@@ -80,17 +80,25 @@ Wait Session::wait_remote(Words words) {
 
   Backend& backend = context_.services.backend;
   const std::optional<Sequence> confirmed = backend.confirmed_by_partner();
+  // A pool may have sent the caller's write on another connection, or to an earlier primary. A primary that
+  // serves a read has all of that one's writes.
+  if (wanted == 0 && confirmed) {
+    if (const Reading now = context_.reader.read_ranges_after(0, {})) {
+      wanted = SequenceNumber(std::max(now.sequence.value, context_.services.last_answered.load()),
+                              context_.table.header().book);
+    }
+  }
   // The partner also acknowledges the records that skip numbers, and only the table tells those apart.
   const Reading reading = context_.reader.read_ranges_after(wanted, {});
   if (reading.refusal == Refusal::discarded)
     fail("DISCARDED the number {} was given up, so its write may be lost", wanted.value);
   if (reading.refusal == Refusal::invalid)
     fail("{}", reading.reason == "too_old" ? kTooOldError : kNeedsBookError);
-  if (confirmed && confirmed->value >= wanted && reading) {
+  if (confirmed && wanted != 0 && confirmed->value >= wanted && reading) {
     replies_.next().integer(confirmed->value);
     return Wait::nothing;
   }
-  const bool is_over = context_.now >= began + most || writer_.connection->has_hung_up();
+  const bool is_over = context_.now >= wait.began + most || writer_.connection->has_hung_up();
   if (!confirmed || is_over) {
     if (!is_state_fresh && !has_fresh_state()) return park(Wait::progress);
     backend.expect_to_lead_a_pair();

@@ -27,9 +27,9 @@ TEST_F(SiteCommands, OnlyAPartnerOrAnAdminGetsALease) {
 
 TEST_F(SiteCommands, NothingIsAssumedForTheOperator) {
   const TestClient client = connect();
-  for (const char* sent : {"SITE\n", "SITE PAIR\n", "SITE PAIR yes\n", "SITE ALONE\n", "SITE PROMOTE no\n",
-                           "SITE SWITCH now\n", "SITE ASK\n", "SITE ASK short\n", "WAITREMOTE 0 1\n",
-                           "WAITREMOTE -1 1\n", "WAITREMOTE 1 60001\n", "WAITREMOTE 1\n"}) {
+  for (const char* sent :
+       {"SITE\n", "SITE PAIR\n", "SITE PAIR yes\n", "SITE ALONE\n", "SITE PROMOTE no\n", "SITE SWITCH now\n",
+        "SITE ASK\n", "SITE ASK short\n", "WAITREMOTE -1 1\n", "WAITREMOTE 1 60001\n", "WAITREMOTE 1\n"}) {
     EXPECT_THAT(client.ask(sent), StartsWith("-ERR")) << sent;
   }
 }
@@ -44,6 +44,20 @@ TEST_F(SiteCommands, EachWaitHasItsOwnTimeAndEndsWithTheConfirmation) {
   EXPECT_GE(Clock::now() - began, 60ms);
   node->confirmed = Sequence{2};
   EXPECT_EQ(client.line(), ":2");
+}
+
+// K2102
+TEST_F(SiteCommands, ZeroStandsForTheWritesOfEveryConnectionAndOfEarlierPrimaries) {
+  const TestClient client = connect();
+  client.expect("PUT k v\n", ":1\r\n");
+  node->confirmed = Sequence{1};
+  connect().expect("PUT k w\n", ":2\r\n");
+  EXPECT_THAT(client.ask("WAITREMOTE 0 0\n"), StartsWith("-BEHIND 1 "));
+  node->change([](table::Table& table) { table.publish(Sequence{3}); });
+  node->confirmed = Sequence{2};
+  EXPECT_THAT(connect().ask("WAITREMOTE 0 0\n"), StartsWith("-BEHIND 2 "));
+  node->confirmed = Sequence{3};
+  connect().expect("WAITREMOTE 0 0\n", ":3\r\n");
 }
 
 // K2020

@@ -4,11 +4,14 @@
 
 #include <openssl/types.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -16,25 +19,47 @@
 
 namespace tidecast::resp {
 
-// What a process's threads share. Tickets are numbered, and each has a bit in a ring that says it is spent.
+// What a process's threads share. Tickets are numbered, and each has its state in a ring:
+//
+//   unused --spend--> held --launch--> flying --land--> over
+//                       '------- a copy's spend -------^
+//
+// So once a copy has been told that the ticket is used, no other copy can still take effect.
 class TicketRoll {
  public:
   // A ticket lasts at least until so many more have been issued.
   static constexpr std::uint64_t kLife = 8'000'000;
 
+  enum class Use {
+    first,  // At most once for each number.
+    copy,
+    too_early,  // An earlier request is with the node. Ask again.
+  };
+
   // The first of `count` new numbers.
   std::uint64_t issue(std::uint64_t count) { return issued_.fetch_add(count, std::memory_order_relaxed); }
-  // True at most once for each number.
-  bool spend(std::uint64_t number);
+  Use spend(std::uint64_t number);
+  // Before the first goes to the node. False if a copy has revoked it, or it has expired.
+  bool launch(std::uint64_t number);
+  // Once the node has answered it.
+  void land(std::uint64_t number);
+
+  // Another node may have been primary since this one was. A copy that went there revoked nothing here.
+  void end_reign() { reign_began_ = issued_.load(); }
+  bool is_of_ended_reign(std::uint64_t number) const { return number < reign_began_; }
 
   const std::array<unsigned char, 16> key = unpredictable<std::array<unsigned char, 16>>();
 
  private:
-  static constexpr std::uint64_t kSlots = 1 << 18, kMarks = 32;
-  static_assert(kLife <= (kSlots - 1) * kMarks);
+  enum State : std::uint64_t { unused, held, flying, over };
+  static constexpr std::uint64_t kSlots = 1 << 19, kStates = 16, kLapShift = 2 * kStates;
+  static_assert(kLife <= (kSlots - 1) * kStates);
 
-  std::atomic<std::uint64_t> issued_{0};
-  // Each has the marks of 32 numbers in its low half, and in its high half their lap of the ring.
+  // Gives it the state that `next` makes of its present one, and returns that present one.
+  State change(std::uint64_t number, auto next);
+
+  std::atomic<std::uint64_t> issued_{0}, reign_began_{0};
+  // Each has the states of 16 numbers in its low half, and in its high half their lap of the ring.
   std::vector<std::atomic<std::uint64_t>> slots_ = decltype(slots_)(kSlots);
 };
 
@@ -47,14 +72,45 @@ class Tickets {
   explicit Tickets(TicketRoll& roll);
 
   void issue(std::uint64_t count, const std::function<void(std::string_view)>& take);
-  // False if it is used, expired or another process's. Throws an Error for the client if it is no ticket.
-  bool spend(std::string_view word);
+  // Empty if it is another process's. Throws an Error for the client if it is no ticket.
+  std::optional<std::uint64_t> number_of(std::string_view word);
 
  private:
   std::uint64_t seal(std::uint64_t number);
 
   TicketRoll& roll_;
   std::shared_ptr<EVP_CIPHER_CTX> cipher_;
+};
+
+// The tickets that one connection has spent, until their requests have been answered.
+class Stubs {
+ public:
+  explicit Stubs(TicketRoll& roll) : roll_(roll) {}
+  Stubs(const Stubs&) = delete;
+  ~Stubs();
+
+  // These four are about the present request, or MULTI.
+  bool has_present() const { return !present_.empty(); }
+  TicketRoll::Use spend(std::uint64_t number);
+  // Before each time that it goes to the node. If this is false, it must not.
+  bool launch();
+  bool is_of_ended_reign() const {
+    return std::ranges::any_of(present_, [&](auto number) { return roll_.is_of_ended_reign(number); });
+  }
+
+  // The present request will do no more. Both count all that the connection has sent to the node.
+  void end_request(std::uint64_t asked, std::uint64_t answered);
+  void on_answers(std::uint64_t answered);
+
+ private:
+  struct Flight {
+    std::uint64_t number, asked;
+  };
+
+  TicketRoll& roll_;
+  std::vector<std::uint64_t> present_;
+  std::size_t launched_ = 0;  // The first so many of those.
+  std::deque<Flight> flights_;
 };
 
 }  // namespace tidecast::resp

@@ -18,15 +18,32 @@ std::string issue(Tickets& tickets) {
   return word;
 }
 
+bool spend(TicketRoll& roll, std::uint64_t number) { return roll.spend(number) == TicketRoll::Use::first; }
+
+TEST(TicketRoll, ACopyRevokesWhatIsHeldAndWaitsForWhatFliesEvenALapLater) {
+  using enum TicketRoll::Use;
+  constexpr std::uint64_t kLap = 1 << 23;
+  TicketRoll roll;
+  ASSERT_TRUE(spend(roll, 0) && spend(roll, 1) && spend(roll, 2) && roll.launch(1));
+  EXPECT_EQ(roll.spend(0), copy);
+  EXPECT_FALSE(roll.launch(0));
+  EXPECT_EQ(roll.spend(1), too_early);
+  EXPECT_EQ(roll.spend(kLap), too_early);
+  roll.land(1);
+  EXPECT_EQ(roll.spend(1), copy);
+  EXPECT_EQ(roll.spend(kLap), first);
+  EXPECT_FALSE(roll.launch(2));
+}
+
 TEST(TicketRoll, ANumberLastsItsLifeAndNoLapRevivesIt) {
   TicketRoll roll;
-  for (std::uint64_t number = 2; number <= TicketRoll::kLife; ++number) ASSERT_TRUE(roll.spend(number));
-  EXPECT_TRUE(roll.spend(0));
-  EXPECT_FALSE(roll.spend(0));
+  for (std::uint64_t number = 2; number <= TicketRoll::kLife; ++number) ASSERT_TRUE(spend(roll, number));
+  EXPECT_TRUE(spend(roll, 0));
+  EXPECT_FALSE(spend(roll, 0));
   const std::uint64_t end = 2 * TicketRoll::kLife;
-  for (std::uint64_t number = TicketRoll::kLife + 1; number < end; ++number) ASSERT_TRUE(roll.spend(number));
+  for (std::uint64_t number = TicketRoll::kLife + 1; number < end; ++number) ASSERT_TRUE(spend(roll, number));
   // Number 1 was never spent, and has expired.
-  for (std::uint64_t number = 0; number < end; ++number) ASSERT_FALSE(roll.spend(number)) << number;
+  for (std::uint64_t number = 0; number < end; ++number) ASSERT_FALSE(spend(roll, number)) << number;
 }
 
 TEST(TicketRoll, ThreadsThatRaceSpendEachNumberOnce) {
@@ -37,7 +54,7 @@ TEST(TicketRoll, ThreadsThatRaceSpendEachNumberOnce) {
     std::array<std::jthread, 3> threads;
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
-        for (std::uint64_t number = 0; number < kNumbers; ++number) spent += roll.spend(number);
+        for (std::uint64_t number = 0; number < kNumbers; ++number) spent += spend(roll, number);
       });
     }
   }
@@ -49,12 +66,11 @@ TEST(Tickets, OnlyItsOwnProcessTakesAWordAndNobodyCanMakeTheNext) {
   Tickets first(roll), second(roll), foreign(other_roll);
   const std::string word = issue(first), next = issue(first);
   issue(foreign);
-  EXPECT_FALSE(foreign.spend(word));
-  EXPECT_FALSE(first.spend(word.substr(0, 17) + next.substr(17)));
-  EXPECT_TRUE(second.spend(word));
-  EXPECT_FALSE(first.spend(word));
-  EXPECT_FALSE(first.spend(word.substr(0, 17) + "00"));
-  EXPECT_TRUE(first.spend(next));
+  EXPECT_FALSE(foreign.number_of(word));
+  EXPECT_FALSE(first.number_of(word.substr(0, 17) + next.substr(17)));
+  EXPECT_EQ(second.number_of(word), 0);
+  EXPECT_EQ(first.number_of(word.substr(0, 17) + "00"), 0);
+  EXPECT_EQ(first.number_of(next), 1);
 }
 
 class Ticketed : public ServerTest {
@@ -107,6 +123,32 @@ TEST_F(Ticketed, ACopyOfATransactionIsInDoubtAndNotAborted) {
        {start + " PUT b 2\n", std::string("WRITE FLY\n"), part() + " PUT d 4\n", std::string("EXEC\n")})
     EXPECT_THAT(client.ask(sent), StartsWith(kUnknown));
   client.expect(write() + " PUT k w\n", ":2\r\n");
+}
+
+// K2101
+TEST_F(Ticketed, ACopyRevokesATransactionThatAwaitsItsExec) {
+  const std::string part = write().insert(sizeof "WRITE", "INMULTI ") + " PUT k raised\n";
+  const TestClient first = bare(), second = bare();
+  first.expect("MULTI\n" + part, "+OK\r\n+QUEUED\r\n");
+  second.expect("MULTI\n", "+OK\r\n");
+  EXPECT_THAT(second.ask(part), StartsWith(kUnknown));
+  EXPECT_THAT(first.ask("EXEC\n"), StartsWith(kUnknown));
+  first.expect("READ k\n", "*2\r\n:0\r\n$-1\r\n");
+}
+
+// K2101
+TEST_F(Ticketed, ACopyIsAnsweredOnlyOnceTheFirstHasBeen) {
+  const std::string sent = write() + " PUT k v\n";
+  node->holding = true;
+  const TestClient first = bare();
+  first.send(sent);
+  ASSERT_TRUE(eventually([&] { return node->is_holding_one.load(); }));
+  const TestClient second = bare();
+  second.send(sent + "READ k\n");
+  bare().expect("PING\n", "+PONG\r\n");
+  node->holding = false;
+  EXPECT_THAT(second.line(), StartsWith(kUnknown));
+  second.expect("", "*2\r\n:1\r\n$1\r\nv\r\n");
 }
 
 TEST_F(Ticketed, NothingChangesWithoutAnIdentity) {
