@@ -32,4 +32,9 @@ Client client_for(const client::Cluster& cluster, const client::Access& access, 
                 cluster.roster());
 }
 
+void read_no_older_than(client::Connection& primary, Instant since) {
+  primary.call({"PATIENCE", "100000"});
+  primary.call({"MAXAGE", std::to_string(std::max<std::int64_t>((Clock::now() - since) / 1us, 1))});
+}
+
 }  // namespace tidecast::bulk
