@@ -246,8 +246,8 @@ def test_it_outlasts_a_new_password_and_a_new_authority(start_lab, files, tmp_pa
 
     def write():
         def attempt():
-            done = tidecast("import", "-", "--rows", 1, "--server", server, *login, input="key,value\na,1\n",
-                            check=False)
+            done = tidecast("import", "-", "--rows", 1, "--server", server, *login,
+                            input=f"key,value\na,{os.urandom(4).hex()}!\n", check=False)
             return done.returncode == 0 and int(done.stdout.split()[-1].rstrip("."))
 
         return eventually(attempt)

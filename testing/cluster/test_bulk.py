@@ -127,10 +127,11 @@ def test_an_import_that_was_killed_before_its_report_loads_nothing_again(start_l
     lab.run("disk", "voters", "--sync-delay", 0)
     client = lab.client()
     last = client.call("PUT", "account:7", "traded")
-    assert "Resumed after row 300." in on(lab, "import", *whole(file)).stdout
+    for _ in range(2):
+        assert on(lab, "import", *whole(file), check=False).returncode == 3
     assert client.call("READ", "account:7")[1] == b"traded"
     assert "loading" not in str(changes(lab, last))
-    assert "Resumed" not in on(lab, "import", *whole(file)).stdout  # That one has reported.
+    assert "Imported 300 rows" in on(lab, "import", *whole(file), "--restart").stdout
     assert client.call("READ", "account:7")[1] == b"v7"
 
 
@@ -291,8 +292,7 @@ def test_changes_shows_each_write_with_its_client(lab):
     client.send(*client.once("desk", 2), "PATCH", "a\n", 0, "x")
     eventually(lambda: len(changes(lab, first)) == 3)
     put, add, guard = changes(lab, first)
-    assert put["changes"] == [{"op": "put", "key_base64": "YQo=", "value_base64": "AAAAAAAAAAA=",
-                               "value_int64": 0}]
+    assert put["changes"] == [{"op": "put", "key_base64": "YQo=", "value_base64": "AAAAAAAAAAA="}]
     assert (add["seq"], add["client"], add["request"]) == (first + 1, "desk", 1)
     assert (guard["guard"], guard["changes"]) == ({"index": 1, "reason": "missing", "key_base64": "YQo="}, [])
     assert changes(lab, first + 1, "--until", first + 1, node=2) == [add]
@@ -300,7 +300,7 @@ def test_changes_shows_each_write_with_its_client(lab):
     assert f"ends at write {first + 2}" in refusal(lab, "changes", "--from", first + 4)
     text = on(lab, "changes", "--from", first).stdout.splitlines()
     assert text[2] == rf'{first + 2} {guard["time"]} "desk"#2 by "{guard["user"]}" guard 1 missing "a\x0a"'
-    assert text[0].endswith(rf' - by "uid {os.geteuid()}" put "a\x0a" 0')
+    assert text[0].endswith(rf' - by "uid {os.geteuid()}" put "a\x0a" "' + r"\x00" * 8 + '"')
 
     lab.converge(first + 2)
     lab.run("kill", "0-2")

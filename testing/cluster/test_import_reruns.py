@@ -112,8 +112,46 @@ def test_a_forgotten_name_does_not_pass_for_a_report(lab):
     cluster = rb"\g<0> cluster=" + str(lab.info(5)["cluster_id"]).encode()
     unreported = re.sub(rb"digest=\w+", cluster, value_of(lab, MARKER))
     lab.converge(lab.client().call("WRITE", "PUT", MARKER, unreported, "PUT", "exposure", 900))
-    assert "No row was put" in on(lab, *PIPED, input="".join(ROWS)).stdout
+    assert on(lab, *PIPED, input="".join(ROWS), check=False).returncode == 3
     assert value_of(lab, "exposure") == b"900"
+
+
+@pytest.mark.parametrize("flags", [(), ("--restart",)], ids=["plain", "restart"])
+def test_a_run_whose_report_was_lost_is_not_repeated(lab, tmp_path, spawn, flags):  # noqa: F811
+    def print_to_a_full_disk(start, *arguments):
+        with open("/dev/full", "w") as full:
+            process = start("import", *arguments, stdout=full)
+        assert "The import is whole" in process.stderr.read() and process.wait() == 1
+
+    for rows, lose_the_report in enumerate((print_to_a_full_disk, kill_before_the_report), 3):
+        write_book(file := tmp_path / "book.csv", rows)
+        lose_the_report(spawn, *whole(file), *flags, "--server", lab.address(5))
+        forget_the_run(lab)
+        lab.converge(lab.client().call("PUT", "account:1", "traded"))
+        again = on(lab, "import", *whole(file), *flags, check=False)
+        assert (again.returncode, value_of(lab, "account:1")) == (3, b"traded")
+    advised = again.stderr.split("give ")[-1].split()
+    assert "Imported 4 rows" in on(lab, "import", *whole(file), *advised).stdout
+    assert value_of(lab, "account:1") == b"v1"
+
+
+def test_rows_that_were_imported_are_put_again_only_on_request(lab, tmp_path):
+    """A report in a pipe's buffer may reach nobody, and other imports may come before the rerun."""
+    write_book(file := tmp_path / "book.csv", 300)
+    write_book(other := tmp_path / "other.csv", 300, value="w")
+    piped = {"input": file.read_text(), "check": False}
+    on(lab, "import", *whole(file))
+    assert "Imported 300 rows" in on(lab, "import", "-", "--rows", 300, input=other.read_text()).stdout
+    assert [value_of(lab, key) for key in ("account:0", "account:299")] == [b"w0", b"w299"]
+    on(lab, *PIPED, input="".join(ROWS))
+    for again in (on(lab, "import", *whole(file), check=False), on(lab, "import", "-", "--rows", 300, **piped),
+                  on(lab, "import", "-", "--bytes", file.stat().st_size, **piped)):
+        assert (again.returncode, again.stdout) == (3, "") and again.stderr.endswith("give --restart\n")
+    assert value_of(lab, "account:1") == b"w1"
+    for _ in range(2):
+        assert "Imported 300 rows" in on(lab, "import", *whole(file), "--restart").stdout
+        assert value_of(lab, "account:1") == b"v1"
+        lab.client().call("PUT", "account:1", "traded")
 
 
 def test_a_marker_of_a_later_release_is_not_overrun(lab):

@@ -53,8 +53,8 @@ def test_an_export_gives_an_empty_cluster_the_same_layouts_and_bytes(start_lab, 
             assert {"limit": 1000, "state": "", "used": 250, "notes": {"base64": "/wAA"}} in [
                 json.loads(line).get("fields") for line in text]
     assert "4 rows can be imported" in tidecast("import", file, "--check").stdout
-    for _ in range(2):
-        assert "Imported 4 rows" in on(copy, "import", file).stdout
+    for flags in ([], ["--restart"]):
+        assert "Imported 4 rows" in on(copy, "import", file, *flags).stdout
         assert values(copy, *keys) == values(source, *keys)
         assert copy.client().call("LAYOUTS")[1:] == source.client().call("LAYOUTS")[1:]
 

@@ -67,7 +67,7 @@ def test_the_exports_of_each_release_import_whole(lab, tmp_path):
     for file in files:
         lab.client().pipeline(("REMOVE", key) for key in BOOK)
         rows = ["--rows", len(BOOK)] if file.parent == oldest.parent else []
-        tidecast("import", file, *rows, "--server", lab.address(5))
+        tidecast("import", file, *rows, "--restart", "--server", lab.address(5))
         assert lab.read(5, *BOOK, after=lab.converge()[0])[1:] == list(BOOK.values()), file
 
 

@@ -204,7 +204,7 @@ def test_the_older_release_s_files_and_commands_work_on_this_one(cluster, tmp_pa
     older("export", *server, tmp_path / "book.csv")
     cluster.upgrade()
     eventually(lambda: cluster.lab.client().call("PUT", "k", "new"))
-    tidecast("import", *server, tmp_path / "book.csv")
+    tidecast("import", *server, tmp_path / "book.csv", "--restart")
     cluster.lab.converge()
     assert cluster.lab.read(5, "k")[1] == b"old"
     assert tidecast("changes", "--from", 1, *server).stdout.count('"k"') == 3

@@ -6,6 +6,7 @@
 #include "base/wall_time.hpp"
 #include "bulk/appender.hpp"
 #include "bulk/archive_source.hpp"
+#include "bulk/layout_notes.hpp"
 #include "bulk/log_tail.hpp"
 #include "bulk/save.hpp"
 #include "metrics/endpoint.hpp"
@@ -59,13 +60,20 @@ class Store {
   std::optional<Appender> appender_;
 };
 
-// Tells the store of the voters, and returns the newest write. Empty if no primary of this cluster answers.
-std::optional<Sequence> poll_primary(Contacts& contacts, ClusterId id, Store& store) {
+void try_to_note_layouts(LayoutNotes& notes, client::Connection& primary) try {
+  notes.keep_up(primary);
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next report tries again.
+}
+
+// Tells the store of the voters and the layouts, and returns the newest write. Empty if no primary of this
+// cluster answers.
+std::optional<Sequence> poll_primary(Contacts& contacts, ClusterId id, Store& store, LayoutNotes& notes) {
   try {
     client::Connection primary = contacts->connect_to_primary(Clock::now() + kElectionWait);
     const client::Fields info = primary.info();
     if (parse_cluster_id(info.text("cluster_id")) != id) return std::nullopt;
     store.note_voters(primary);
+    try_to_note_layouts(notes, primary);
     return Sequence{info.number("applied_seq")};
   } catch (const client::Rejected&) {
     contacts.renew_login();
@@ -163,13 +171,14 @@ void run_archive(const ArchiveOptions& options) {
   Store store(options.folder, id);
   if (options.from && store.writer().label().first != Sequence{})
     fail("{} resumes where it was: leave out --from", options.folder.string());
-  poll_primary(contacts, id, store);
+  LayoutNotes notes(options.folder);
+  poll_primary(contacts, id, store, notes);
 
   const metrics::Endpoint endpoint(std::move(listener), {},
                                    [&](std::string_view path) { return page_at(path, store); });
   const std::jthread reporter([&, own = contacts](const std::stop_token& stop) mutable {
     while (sleep_unless_stopped(options.report_every, stop)) {
-      report(store, poll_primary(own, id, store));
+      report(store, poll_primary(own, id, store, notes));
     }
   });
   for (std::optional<Trimmed> trimmed;; store.reopen()) {

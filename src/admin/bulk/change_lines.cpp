@@ -6,7 +6,6 @@
 
 #include "base/cluster_id.hpp"
 #include "base/explained_words.hpp"
-#include "base/integer.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/text.hpp"
@@ -29,17 +28,13 @@ bool failed(const writes::Write& write) {
   return write.once && write.once->reason != writes::GuardReason::none;
 }
 
-// With no layout, a value has no type. These are the ones that may be integers of an earlier release.
-std::optional<std::int64_t> as_int64(std::string_view bytes) {
-  if (bytes.size() != sizeof(std::int64_t)) return std::nullopt;
-  const auto number = load<std::int64_t>(to_bytes(bytes).data());
-  return is_integer(number) ? std::optional(number) : std::nullopt;
-}
-
+// With no layout, a value has no type, whatever its bytes look like.
 std::optional<std::int64_t> as_int64(const Layout* layout, const Piece& piece) {
   const layouts::Field* const field = layout ? layout->field_over(piece.offset.value_or(0)) : nullptr;
-  const bool is_number = field && field->type == layouts::Type::integer && piece.value_of(*field);
-  return !layout || is_number ? as_int64(piece.bytes) : std::nullopt;
+  if (!field || field->type != layouts::Type::integer || piece.bytes.size() != field->size)
+    return std::nullopt;
+  const std::optional<layouts::Value> value = piece.value_of(*field);
+  return value ? std::optional(value->number) : std::nullopt;
 }
 
 Piece piece_of(const writes::Change& change) {

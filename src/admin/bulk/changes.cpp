@@ -5,6 +5,7 @@
 #include "base/cluster_id.hpp"
 #include "base/say.hpp"
 #include "base/wall_time.hpp"
+#include "bulk/layout_notes.hpp"
 #include "bulk/log_tail.hpp"
 #include "bulk/primary.hpp"
 #include "client/choice.hpp"
@@ -206,6 +207,8 @@ class Printer {
       Replayed replayed = replay(options_.log, *stored_->voter());
       style_.left_out = std::move(replayed.misfits);
       history_ = LayoutHistory(std::move(replayed.layouts));
+    } else if (!book_) {
+      history_ = history_after(*stored_, reached_);
     }
     const auto visit = [&](const log::Record& record) {
       take(record);
@@ -403,6 +406,11 @@ class Printer {
     } else {
       append_change_lines(timing == Timing::late ? late_lines_ : text_, record, style_, history_);
     }
+    if (!text_.empty() && !history_.is_known() && !std::exchange(has_said_no_layouts_, true)) {
+      say("warning: this log does not show the layouts at write {}, so any records are shown as bytes. An "
+          "earlier --backup gives their fields.\n",
+          record.header.last().value);
+    }
     if (book_) book_->apply(record);
     reached_ = std::max(reached_, record.header.last());
   }
@@ -424,6 +432,7 @@ class Printer {
   std::string late_lines_;  // They are in the range only if an earlier time follows.
   bool has_seen_record_ = false;
   bool has_begun_ = false;
+  bool has_said_no_layouts_ = false;
   bool is_start_sure_ = false;  // No write that was passed over is stamped at --from-time or later.
 };
 

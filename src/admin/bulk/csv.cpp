@@ -30,9 +30,9 @@ constexpr std::string_view kHeaderFirst =
     "the first line must be a header like key,value or a JSON object, with no title or comment above it";
 constexpr std::string_view kSecondHeader =
     "the header is repeated: a file has one, which names all its columns";
-constexpr std::string_view kIfKeysAreRight =
-    "Take the keys from their source again, as text. If they are right, call their column key_escaped, and "
-    "put ' before each";
+constexpr std::string_view kIfRight =
+    "Take the data from its source again, as text. If no spreadsheet has saved this file, give "
+    "--no-spreadsheet. Otherwise, if this is right, put ' before it, and call the keys' column key_escaped";
 constexpr auto kNowhere = std::string_view::npos;
 
 using Cell = Splitter::Cell;
@@ -104,6 +104,10 @@ class Column {
   }
 
   bool is_titled(const Cell& cell) const { return without_byte_order_mark(cell.text) == title_.name; }
+  // Whether `text`, which the cell holds, stands there with no mark or encoding.
+  bool is_bare(const Cell& cell, std::string_view text) const {
+    return is_text() || (title_.encoding != Encoding::base64 && text == cell.trimmed());
+  }
   bool is_text() const { return title_.encoding == Encoding::text; }
   bool is_escaped() const { return title_.encoding == Encoding::escaped; }
 
@@ -141,7 +145,8 @@ class CsvParser : public RowParser {
       : RowParser(options.layouts),
         splitter_(separator, options.spaces == Spaces::keep),
         spaces_(options.spaces),
-        may_be_edited_(options.rows.has_value()) {
+        may_be_edited_(options.rows.has_value()),
+        suspects_spreadsheet_(options.suspects_spreadsheet) {
     if (lines.is_unterminated() && header.starts_with("key_escaped"))
       fail("the file is cut short, inside its header");
     splitter_.split(header, lines);
@@ -155,6 +160,7 @@ class CsvParser : public RowParser {
     if (!key_.index || !(value_.index || number_.index || !named_.empty()))
       fail("a column is missing: {}", kHeaderFirst);
     match_fields();
+    roundings_.resize(titles_.size());
   }
 
   std::optional<Row> parse(std::string_view line, Lines& lines) override {
@@ -173,26 +179,24 @@ class CsvParser : public RowParser {
     if (!is_filled(key_cell)) fail("the key is empty");
     const std::string_view key = key_.decode(key_cell, spaces_);
     if (key_.is_text() && spaces_ != Spaces::keep) check_edges(key);
-    const bool is_bare = key_.is_text() || (key_.is_escaped() && key == key_cell.trimmed());
-    if (is_bare && (may_be_edited_ || !stated_digest())) check_for_spreadsheet(key, lines.number());
+    line_ = lines.number();
+    check_for_spreadsheet(key_, key_cell, key);
     const Layout* const layout = maker().begin(key);
-    return layout ? take_fields(*layout, cells, filled - 1, lines.number()) : take_value(cells, filled - 1);
+    return layout ? take_fields(*layout, cells, filled - 1) : take_value(cells, filled - 1);
   }
 
   bool takes_part_of_a_row() const override { return true; }
 
   void check_all() const override {
-    if (!rounded_key_.empty() && !has_unrounded_key_) {
-      fail("each key of 16 digits or more ends in 0, like {}, as it does if a spreadsheet has rounded it. {}",
-           rounded_key_, kIfKeysAreRight);
-    }
-    if (rounded_.empty() || has_unrounded_) return;
+    const auto column = std::ranges::find_if(roundings_, &Rounding::is_likely);
+    if (column == roundings_.end()) return;
     fail(
-        "each number of 16 digits ends in 0, like {}, as it does if a spreadsheet has rounded it. If they "
-        "are "
-        "right, put ' before each",
-        rounded_);
+        "too many numbers of 16 digits or more in a column end like {}, as it does if a spreadsheet has "
+        "rounded it. {}",
+        column->example(), kIfRight);
   }
+
+  bool is_in_doubt() const override { return doubted_columns_ > 0; }
 
  private:
   struct Named {
@@ -202,13 +206,24 @@ class CsvParser : public RowParser {
 
   static bool is_filled(const Cell& cell) { return !cell.trimmed().empty(); }
 
-  void check_for_spreadsheet(std::string_view key, std::uint64_t line) {
-    if (const std::string_view form = spreadsheets_form(key); !form.empty())
-      fail("the key {} looks as if a spreadsheet has turned it into {}. {}", excerpt(key), form,
-           kIfKeysAreRight);
-    if (has_unrounded_key_ || !has_too_many_digits(key)) return;
-    has_unrounded_key_ = !key.ends_with('0');
-    if (rounded_key_.empty()) rounded_key_ = fmt::format("{} on line {}", excerpt(key), line);
+  // An export's digest shows any change.
+  bool suspects_spreadsheet() const { return suspects_spreadsheet_ && (may_be_edited_ || !stated_digest()); }
+
+  void check_for_spreadsheet(const Column& column, const Cell& cell, std::string_view text) {
+    if (!suspects_spreadsheet()) return;
+    const bool is_key = &column == &key_;
+    const std::string_view form = is_key ? spreadsheets_form(text) : spreadsheets_form_of_text(text);
+    if ((form.empty() && !has_too_many_digits(text)) || !column.is_bare(cell, text)) return;
+    if (form.empty()) return count_long_number(*column.index, text);
+    fail("the {} {} looks as if a spreadsheet has turned it into {}. {}", is_key ? "key" : "text",
+         excerpt(text), form, kIfRight);
+  }
+
+  void count_long_number(std::size_t column, std::string_view digits) {
+    Rounding& rounding = roundings_[column];
+    doubted_columns_ -= rounding.is_likely() ? 1 : 0;
+    rounding.count(digits, line_);
+    doubted_columns_ += rounding.is_likely() ? 1 : 0;
   }
 
   bool repeats_titles(std::span<const Cell> cells) const {
@@ -284,6 +299,7 @@ class CsvParser : public RowParser {
     if (filled > (has_value ? 1 : 0)) fail_stray(cells, {&value_, 1});
     const Cell value = value_.index ? cells[*value_.index] : Cell{};
     const std::string_view bytes = value_.index ? value_.decode(value, spaces_) : "";
+    if (value_.index) check_for_spreadsheet(value_, value, bytes);
     const bool looks_empty =
         value.text.empty() || (spaces_ != Spaces::keep && (value_.is_text() ? is_blank(bytes) : !has_value));
     if (!looks_empty) return maker().with_bytes(bytes);
@@ -296,12 +312,11 @@ class CsvParser : public RowParser {
     return maker().with_bytes(bytes);
   }
 
-  Row take_fields(const Layout& layout, std::span<const Cell> cells, std::ptrdiff_t filled,
-                  std::uint64_t line) {
+  Row take_fields(const Layout& layout, std::span<const Cell> cells, std::ptrdiff_t filled) {
     std::vector<Column>& columns = fields_[&layout - maker().layouts().all().data()];
     const auto has = [&](const Column& column) { return column.index && is_filled(cells[*column.index]); };
     const bool has_number = has(number_);
-    if (has_number) add_number(maker().first_number(), cells[*number_.index], line);
+    if (has_number) add_number(maker().first_number(), cells, *number_.index);
     if (has_number && has(columns[0])) fail("both value columns are filled");
     if (filled > std::ranges::count_if(columns, has) + (has_number ? 1 : 0)) fail_stray(cells, columns);
     // Empty cells are empty text, but the record ends before those of added fields at its end.
@@ -312,22 +327,25 @@ class CsvParser : public RowParser {
       if (!columns[at].index) continue;
       const Cell& cell = cells[*columns[at].index];
       if (field.type != layouts::Type::integer) {
-        maker().add(field, columns[at].decode(cell, spaces_));
+        const std::string_view text = columns[at].decode(cell, spaces_);
+        check_for_spreadsheet(columns[at], cell, text);
+        maker().add(field, text);
       } else if (is_filled(cell)) {
-        add_number(field, cell, line);
+        add_number(field, cells, *columns[at].index);
       }
     }
     if (filled == 0 && layout.is_one_number()) fail("the row has no value");
     return maker().with_fields();
   }
 
-  void add_number(const layouts::Field& field, const Cell& cell, std::uint64_t line) {
-    const bool is_marked = cell.trimmed().starts_with('\'');
-    const std::int64_t number = decode_int64(cell.trimmed().substr(is_marked ? 1 : 0));
+  void add_number(const layouts::Field& field, std::span<const Cell> cells, std::size_t column) {
+    const std::string_view text = cells[column].trimmed();
+    const bool is_marked = text.starts_with('\'');
+    const std::int64_t number = decode_int64(text.substr(is_marked ? 1 : 0));
     maker().add(field, number);
-    if (is_marked || std::abs(number) < kLeastRounded) return;
-    has_unrounded_ |= number % 10 != 0;
-    if (rounded_.empty()) rounded_ = fmt::format("{} on line {}", number, line);
+    if (is_marked || std::abs(number) < kLeastRounded || !suspects_spreadsheet()) return;
+    const fmt::format_int digits(std::abs(number));
+    count_long_number(column, {digits.data(), digits.size()});
   }
 
   // For a row that fills a cell outside the columns of its key.
@@ -350,6 +368,7 @@ class CsvParser : public RowParser {
   Splitter splitter_;
   Spaces spaces_;
   bool may_be_edited_;  // So an export's digest is not checked.
+  bool suspects_spreadsheet_;
   std::vector<std::string> titles_;
   Column key_;
   Column value_;
@@ -357,10 +376,9 @@ class CsvParser : public RowParser {
   std::vector<Named> named_;                   // The columns that may be fields.
   std::vector<std::vector<Column>> fields_;    // For each field of each layout.
   std::optional<std::size_t> manifest_index_;  // Rows may end before it.
-  std::string rounded_;                        // The first number that is too long for a spreadsheet.
-  bool has_unrounded_ = false;
-  std::string rounded_key_;  // The same for keys.
-  bool has_unrounded_key_ = false;
+  std::uint64_t line_ = 0;                     // Of the row that is being read.
+  std::vector<Rounding> roundings_;            // For each column.
+  std::size_t doubted_columns_ = 0;
 };
 
 // A spreadsheet may trim spaces and unseen characters from before the sign.
@@ -430,8 +448,8 @@ CsvColumns::CsvColumns(const Layouts& layouts) {
 std::string CsvColumns::header(const Manifest& manifest) const {
   std::string line = "key_escaped,value_escaped,";
   for (const std::string& title : titles_) line.append(title) += ',';
-  line += fmt::format("tidecast_export version={} rows={} seq={}{}", manifest.version(), manifest.rows,
-                      manifest.sequence,
+  line += fmt::format("tidecast_export version={} rows={} seq={}{}{}", manifest.version(), manifest.rows,
+                      manifest.sequence, manifest.is_last_known ? " last_known" : "",
                       manifest.digest ? fmt::format("{}{:016x}", kDigest, *manifest.digest) : "");
   for (const std::string& declaration : manifest.layouts)
     append_cell(line += ',', std::string(kLayoutPrefix) + declaration);
@@ -442,7 +460,7 @@ void CsvColumns::append_row(std::string& to, const Row& row) const {
   append_cell(to, row.key, may_alter(row.key));
   to += ',';
   if (!row.layout) {
-    append_cell(to, row.value);
+    append_cell(to, row.value, may_alter(row.value));
     to.append(titles_.size(), ',') += '\n';
     return;
   }
@@ -452,7 +470,7 @@ void CsvColumns::append_row(std::string& to, const Row& row) const {
     if (value && value->type == layouts::Type::integer) {
       append_number(to += std::abs(value->number) >= kLeastRounded ? "'" : "", value->number);
     } else if (value) {
-      append_cell(to, value->bytes);
+      append_cell(to, value->bytes, may_alter(value->bytes));
     }
   }
   to += '\n';

@@ -9,6 +9,7 @@
 #include "bulk/marker.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
+#include "bulk/row_source.hpp"
 #include "bulk/text.hpp"
 #include "tidecast/client.hpp"
 
@@ -18,7 +19,7 @@ namespace {
 // Every node applies a write in one go, so a batch stays far below the staleness bound.
 constexpr std::size_t kBatchRows = 128;
 constexpr std::size_t kBatchBytes = 32 * 1024;
-// With one more record of the most fields, a write still has fewer words than a request may.
+// Each is sent with its name, which may be far longer than the field.
 constexpr std::size_t kBatchFields = 1536;
 // Enough for the voters to fill one sync while another is under way.
 constexpr std::size_t kMostPendingBatches = 256;
@@ -54,35 +55,39 @@ class Importer {
 
   void run(const std::function<void(const Imported&)>& report) {
     // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
-    std::optional<Row> first = reader_.next();
-    marker_.expected = reader_.check_ahead();
+    RowSource rows(reader_);
+    marker_.expected = rows.least_rows();
     marker_.prefix = reader_.options().prefix;
     const std::optional<Marker> earlier = read_marker();
     cluster_ = ask([](client::Connection& primary) {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
-    const bool resumes = earlier && !has_reported(*earlier) && !replaces(*earlier);
+    const bool resumes = earlier && !earlier->done && !replaces(*earlier);
     if (resumes) {
       require_same_prefix(*earlier);
       require_no_hole(*earlier);
-      skip_loaded(*earlier, first);
+      skip_loaded(*earlier, rows);
+    } else if (earlier) {
+      require_new(*earlier, rows);
     }
-    const std::uint64_t resumed_after = marker_.rows;
-    if (earlier) earlier_run_ = earlier->run;
+    const std::uint64_t resumed_after = marker_.loaded.rows;
+    if (earlier) {
+      earlier_run_ = earlier->run;
+      marker_.earlier = earlier->finished();
+      marker_.earlier.resize(std::min(marker_.earlier.size(), Marker::kMostEarlier));
+    }
     marker_.begun = resumes ? earlier->begun : options_.restart ? Begun::with_restart : Begun::plainly;
     marker_.run = unpredictable<std::uint32_t>();
     client_ = client_for(nodes_, options_.access, name_of(marker_.run), kTimeout);
-    declare_layouts();
-    finish_from(first);
+    finish_from(rows);
 
-    note_report();
-    report({marker_.rows, resumed_after, client_.sequence()});
+    report({marker_.loaded.rows, resumed_after, client_.sequence()});
     try {
+      note_report();
       client_.forget();
-    } catch (const Unavailable& error) {
-      // The release may yet take effect, so running this again could begin a new import.
-      say("tidecast: {}. The import is whole, with nothing to resume, but the next may need {}\n",
-          error.what(), option_to_replace(marker_));
+    } catch (const std::runtime_error&) {
+      say("tidecast: the import is whole, with nothing to resume, though the cluster may not have noted its "
+          "report\n");
     }
   }
 
@@ -110,18 +115,25 @@ class Importer {
     return earlier.begun == Begun::plainly ? "--restart" : "--replace " + id_of(earlier.run);
   }
 
-  // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
-  // Others can forget the name too. Release 0.7.0 left the cluster in the marker for good.
-  bool has_reported(const Marker& earlier) {
-    if (earlier.cluster && earlier.begun != Begun::unknown) return false;
-    return earlier.done && ask([&](client::Connection& primary) {
-             return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
-           });
+  // Nothing shows that a report reached its operator, who may therefore mean to resume. So only --restart
+  // loads the same rows again, and not even that if it may be the very command that has not reported.
+  void require_new(const Marker& last, RowSource& rows) const {
+    if (options_.replaces == id_of(last.run)) return;
+    const bool may_be_this_command = last.done && last.cluster && last.begun == Begun::with_restart;
+    if (options_.restart && !may_be_this_command) return;
+    for (const Tally& finished : options_.restart ? std::vector{last.loaded} : last.finished()) {
+      if (finished.rows == 0 || !rows.may_have(finished.rows) || rows.check_whole() != finished) continue;
+      throw AlreadyLoaded(fmt::format(
+          "nothing was put, because an earlier run has loaded all these {} rows. That import is whole, and "
+          "later writes stand. To load {} from its first row, over any later writes to its keys, give {}",
+          finished.rows, reader_.lines().name(),
+          may_be_this_command && finished == last.loaded ? option_to_replace(last) : "--restart"));
+    }
   }
 
   // The rest of a pipe could otherwise have keys that pass for absent.
   void require_same_prefix(const Marker& earlier) const {
-    if (earlier.done || earlier.prefix == marker_.prefix) return;
+    if (earlier.prefix == marker_.prefix) return;
     fail(
         "an unfinished import was begun with {}: resume it in the same way. To load {} from its first row in "
         "its place, over any later writes to its keys, give {}. Keys that neither has loaded then pass for "
@@ -136,7 +148,7 @@ class Importer {
     const std::string name = name_of(earlier.run);
     const std::string_view doubt = ask([&](client::Connection& primary) -> std::string_view {
       const std::uint64_t last = primary.call({"LASTONCE", name}).number();
-      if (last == 0 && !earlier.done)
+      if (last == 0)
         return "its name was forgotten, and only that name's receipts showed that none of its rows was lost";
       const std::uint64_t first = last - std::min(last, kMostPendingBatches + 1) + 1;
       for (std::uint64_t request = first; request <= last; ++request)
@@ -172,31 +184,33 @@ class Importer {
     settle(0);
   }
 
-  void finish_from(const std::optional<Row>& first) try {
+  void finish_from(RowSource& rows) try {
     try {
-      load_from(first);
+      load_from(rows);
       require_all_rows();
     } catch (const BadRow& bad) {
       submit();
       settle(0);
       fail("{}\nThe {} rows before it are loaded. Mend it, and run this again to go on from there.",
-           bad.what(), marker_.rows);
+           bad.what(), marker_.loaded.rows);
     }
     settle(0);  // No write is sure to be applied until it is answered, whatever follows it.
+    declare_layouts();
     mark_done();
     submit();
     settle(0);
   } catch (const std::exception&) {
-    say("While an import is unfinished, the cluster refuses missing keys: see `tidecast status`.\n");
+    if (has_begun_)
+      say("While an import is unfinished, the cluster refuses missing keys: see `tidecast status`.\n");
     throw;
   }
 
   void require_all_rows() const {
-    if (marker_.rows >= marker_.expected) return;
+    if (marker_.loaded.rows >= marker_.expected) return;
     throw BadRow(reader_.lines().name(), reader_.lines().number(),
                  fmt::format("the file is cut short: the import that it resumes has {} rows, and it has {}. "
                              "If it was shortened on purpose, give --rows",
-                             marker_.expected, marker_.rows));
+                             marker_.expected, marker_.loaded.rows));
   }
 
   // Also guards the first write, so that it fails if the marker has moved since.
@@ -222,57 +236,46 @@ class Importer {
     }
   }
 
-  void skip_loaded(const Marker& loaded, std::optional<Row>& row) {
-    if (!reader_.options().rows) marker_.expected = std::max(marker_.expected, loaded.expected);
+  void skip_loaded(const Marker& stopped, RowSource& rows) {
+    if (!reader_.options().rows) marker_.expected = std::max(marker_.expected, stopped.expected);
     Progress progress("Comparing", reader_.lines().size());
-    for (; row && marker_.rows < loaded.rows; row = reader_.next()) {
-      marker_.count(*row);
+    for (; rows.row() && marker_.loaded.rows < stopped.loaded.rows; rows.advance()) {
+      marker_.loaded.count(*rows.row());
       progress.show(reader_.lines().offset());
     }
-    const bool starts_alike = marker_.rows == loaded.rows && marker_.digest == loaded.digest;
-    if (starts_alike && (!loaded.done || loaded.cluster == cluster_)) return;
-    if (loaded.done) refuse_to_follow(loaded, starts_alike && !row);
+    if (marker_.loaded == stopped.loaded) return;
     fail(
         "an unfinished import has loaded {} rows, and {} does not start with them: it has changed, or is "
         "another file. Give the first file to resume, or {} to load this one from its "
         "first row, over any later writes to its keys. Keys that neither has loaded then pass for absent",
-        loaded.rows, reader_.lines().name(), option_to_replace(loaded));
+        stopped.loaded.rows, reader_.lines().name(), option_to_replace(stopped));
   }
 
-  // That run may have succeeded, since an outage, a promotion or a restore can lose its last steps. So this
-  // one may be meant as its rest or as a new import, and can pass for neither.
-  [[noreturn]] void refuse_to_follow(const Marker& done, bool is_same) const {
-    const std::string way_on =
-        fmt::format("To load {} from its first row, over any later writes to its keys, give {}",
-                    reader_.lines().name(), option_to_replace(done));
-    if (is_same) {
-      throw AlreadyLoaded(fmt::format(
-          "nothing was put, because an earlier run has loaded all these {} rows. That import is whole, and "
-          "later writes stand. {}",
-          done.rows, way_on));
-    }
-    fail(
-        "the last import has loaded all {} of its rows, which are not those of this input, but may have "
-        "stopped before it said so. {}",
-        done.rows, way_on);
+  // Such an input is one write, however large its records are. It goes by what is known of its size so far.
+  bool is_atomic() const {
+    const Lines& lines = reader_.lines();
+    return options_.rate == 0 && std::max(marker_.loaded.rows, marker_.expected) < kBatchRows &&
+           std::max({lines.offset(), lines.size(), reader_.options().bytes.value_or(0)}) < kBatchBytes;
   }
 
-  void load_from(std::optional<Row> row) {
+  void load_from(RowSource& source) {
     Progress progress("Importing", reader_.lines().size());
     const std::size_t most_rows = options_.rate > 0 ? std::min(options_.rate, kBatchRows) : kBatchRows;
     std::size_t rows = 0;
     std::size_t bytes = 0;
     std::size_t fields = 0;
-    for (; row; row = reader_.next()) {
+    for (; source.row(); source.advance()) {
+      if (reader_.is_in_doubt()) source.check_whole();
+      const Row& row = *source.row();
       declare_layouts();
-      bytes += row->key.size() + row->value.size();
-      if (row->layout) {
-        fields += put_fields(*row);
+      bytes += row.key.size() + row.value.size();
+      if (row.layout) {
+        fields += put_fields(row);
       } else {
-        write_.put(row->key, row->value);
+        write_.put(row.key, row.value);
       }
-      marker_.count(*row);
-      if (++rows < most_rows && bytes < kBatchBytes && fields < kBatchFields) continue;
+      marker_.loaded.count(row);
+      if ((++rows < most_rows && bytes < kBatchBytes && fields < kBatchFields) || is_atomic()) continue;
       submit();
       settle(kMostPendingBatches);
       if (options_.rate > 0) pace(rows);
@@ -317,8 +320,17 @@ class Importer {
   void submit() {
     client_.submit(write_.put(Marker::kKey, marker_.encode()));
     write_.clear().equals(Marker::kKey, Marker::kRunOffset, id_of(marker_.run));
-    if (std::exchange(has_begun_, true)) return;
-    settle(0);
+    if (has_begun_) return;
+    const Outcome first = client_.next();
+    if (is_atomic() && first.reason.starts_with("ERR")) {
+      fail(
+          "the primary refused the import, which is one write: {}. If its records are too large for that, "
+          "give "
+          "--rate to load it in parts",
+          first.reason);
+    }
+    require_applied(first);
+    has_begun_ = true;
     if (earlier_run_) client_for(nodes_, options_.access, name_of(*earlier_run_), kTimeout).forget();
   }
 

@@ -11,8 +11,9 @@ namespace tidecast::bulk {
 struct ImportOptions {
   std::vector<std::string> servers;
   client::Access access;
-  // Both begin at the first row in place of a stopped import: of one that was begun without `restart`, or of
-  // the run named. So neither undoes anything when it is given again.
+  // Both begin at the first row, whatever was imported before. The first does not take the place of an import
+  // that it began itself and that has not reported, and the second only that of the run named. So neither
+  // undoes anything when it is given again after a stop.
   bool restart = false;
   std::string replaces;
   std::uint64_t rate = 0;  // The most rows a second. 0: no limit.
@@ -24,7 +25,7 @@ struct Imported {
   std::uint64_t sequence = 0;       // Of the write that marked it done.
 };
 
-// A run that may have stopped or succeeded has loaded all these rows, so none was put.
+// An earlier import has loaded all these rows, so none was put.
 class AlreadyLoaded : public Error {
  public:
   using Error::Error;
@@ -34,7 +35,7 @@ class AlreadyLoaded : public Error {
 ReadOptions with_rules_of(const ImportOptions& cluster, ReadOptions options);
 
 // Until it has called `report`, the cluster holds some first rows of the file, and a later call goes on after
-// them.
+// them. Once it holds all, a later call throws AlreadyLoaded.
 void import_rows(RowReader& reader, const ImportOptions& options,
                  const std::function<void(const Imported&)>& report);
 

@@ -191,6 +191,7 @@ void append_json_row(std::string& to, const Row& row) {
 void append_first_json_row(std::string& to, const Manifest& manifest, const std::optional<Row>& row) {
   to += fmt::format(R"({{"export":{{"version":{},"rows":{},"seq":{})", manifest.version(), manifest.rows,
                     manifest.sequence);
+  if (manifest.is_last_known) to += R"(,"last_known":true)";
   if (manifest.digest) to += fmt::format(R"(,"digest":"{:016x}")", *manifest.digest);
   for (const std::string& declaration : manifest.layouts) {
     to += &declaration == manifest.layouts.data() ? R"(,"layouts":[)" : ",";

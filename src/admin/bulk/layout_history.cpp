@@ -3,9 +3,13 @@
 namespace tidecast::bulk {
 
 void LayoutHistory::enter(const log::RecordHeader& header) {
-  // The writes that were passed over may have changed the layouts.
-  if (header.previous > std::max(known_.sequence, entered_)) known_ = {};
+  if (header.previous > std::max(known_.sequence, entered_)) forget();
   entered_ = header.last();
+}
+
+void LayoutHistory::forget() {
+  known_ = {};
+  is_known_ = false;
 }
 
 void LayoutHistory::take(const writes::Write& write) {
@@ -21,7 +25,9 @@ void LayoutHistory::take(const writes::Write& write) {
     }
   }
   // The entry has a hash of itself, so a patch of one that was not known gives no layouts.
-  if (entry) known_ = {*layouts::decode(*entry), write.sequence};
+  if (!entry) return;
+  known_ = {*layouts::decode(*entry), write.sequence};
+  is_known_ |= known_.layouts.version() != layouts::Version::none;
 }
 
 }  // namespace tidecast::bulk

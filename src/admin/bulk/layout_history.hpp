@@ -15,6 +15,9 @@ class LayoutHistory {
   // For each record in turn, and then for each of its writes that took effect.
   void enter(const log::RecordHeader& header);
   void take(const writes::Write& write);
+  // Writes were passed over, which may have changed the layouts.
+  void forget();
+  bool is_known() const { return is_known_; }
 
   // Null if the key had no layout at that write, or if that is not known.
   const Layout* of(std::string_view key, Sequence write) const {
@@ -25,6 +28,7 @@ class LayoutHistory {
  private:
   LayoutsAt known_;
   Sequence entered_;
+  bool is_known_ = true;
 };
 
 }  // namespace tidecast::bulk

@@ -9,25 +9,35 @@
 
 namespace tidecast::bulk {
 
+// Stands for some rows, in their order.
+struct Tally {
+  std::uint64_t rows = 0, digest = 0;
+
+  void count(const Row& row);
+  bool operator==(const Tally&) const = default;
+};
+
 // The value of the key that says how far the latest import has come. Every write of an import sets it, so it
 // is exact at every sequence number.
 struct Marker {
   static constexpr std::string_view kKey = table::kImportKey;
   // While loading, the run's eight characters are here, where a guard can compare them.
   static constexpr std::uint32_t kRunOffset = 12;
+  static constexpr std::size_t kMostEarlier = 32;
 
   bool done = false;
   std::uint32_t run = 0;  // The process that may write the next rows. Random.
   std::string prefix;     // Of all its keys, while it is loading.
-  std::uint64_t rows = 0;
-  std::uint64_t digest = 0;  // Of those rows, in order.
-  ClusterId cluster;  // From when it becomes done there until its run begins to report. Otherwise zero.
+  Tally loaded;
+  ClusterId cluster;  // From when it becomes done there until its run has reported. Otherwise zero.
   std::uint64_t expected =
       0;  // The rows that it needs to be done. Zero from then, and from earlier releases.
   // Kept through every resume. The markers of 0.8.0 and earlier do not say.
   enum class Begun { unknown, plainly, with_restart } begun{};
+  std::vector<Tally> earlier;  // The imports that were finished before this one, newest first.
 
-  void count(const Row& row);
+  // Those, after this one if it is done.
+  std::vector<Tally> finished() const;
   std::string encode() const;
   // Empty if something else wrote the key.
   static std::optional<Marker> decode(std::string_view text);

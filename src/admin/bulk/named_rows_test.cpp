@@ -148,7 +148,10 @@ TEST(NamedRows, NoNumberIsRoundedInSilence) {
   const auto [csv, json] =
       exports_of(kBook, {{"limit:1", number(kMaxInteger)}, {"limit:2", number(-999'999'999'999'999)}});
   EXPECT_THAT(csv, testing::HasSubstr(fmt::format(",'{}\nlimit:2,,,,,,-999999999999999\n", kMaxInteger)));
-  EXPECT_EQ(read("key,value\nlimit:1,1234567890123450\nlimit:2,1234567890123451\n").rows.size(), 2);
+  EXPECT_EQ(read("key,value\nlimit:1,1234567890123450\nlimit:2,1234567890123451\nlimit:3,1234567890123452\n")
+                .rows.size(),
+            3);
+  EXPECT_EQ(read("key,value\nlimit:1,1799612830474000\nlimit:2,1000000000000000\n").rows.size(), 2);
   EXPECT_EQ(read("key,value\nlimit:1,'1234567890123450\nlimit:2,123456789012340\n").rows.size(), 2);
 }
 
@@ -188,6 +191,10 @@ TEST(NamedRows, ErrorsNameTheLineAndTheCause) {
            {"key,value\nlimit:1,9007199254740993\n", "too large for an INT"},
            {"key,value\nlimit:1,1234567890123450\n",
             "1234567890123450 on line 2, as it does if a spreadsheet"},
+           {"key,value\nlimit:1,1234567890123450\nlimit:2,1234567890123457\n", "a spreadsheet has rounded"},
+           {"key,limit,state,used\naccount:1,1234567890123450,,1234567890123457\n",
+            "a spreadsheet has rounded"},
+           {"key,limit,state\naccount:1,5,1.2E+11\n", "into a rounded number"},
            {R"({"key":"limit:1","value_int64":9007199254740992})", "too large for an INT"},
            {R"({"key":"limit:1","value_int64":1e3})", "no fraction or exponent"},
            {R"({"key":"account:1","limit":1,"state":7})", "state must be a string"},

@@ -1,9 +1,11 @@
 #include "bulk/output_file.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <cstdio>
 
+#include "base/random.hpp"
 #include "disk/spill_file.hpp"
 #include "wal/file.hpp"
 
@@ -12,6 +14,19 @@ namespace tidecast::bulk {
 namespace fs = std::filesystem;
 
 namespace {
+
+constexpr std::string_view kPartialPrefix = "tidecast-partial-";
+
+// A writer locks its file before the first byte, and holds the lock for as long as it lives.
+void remove_abandoned(const fs::path& folder) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    if (!entry.path().filename().string().starts_with(kPartialPrefix)) continue;
+    const Fd file(::open(entry.path().c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (file && ::lseek(file.get(), 0, SEEK_END) > 0 && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0)
+      fs::remove(entry.path(), ignored);
+  }
+}
 
 // NFS lacks the flag, and FAT lacks links.
 bool rename_unless_taken(const fs::path& from, const fs::path& to) {
@@ -27,9 +42,15 @@ OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)), ma
     return;
   }
   require_free_name();
-  partial_ = path_.string() + ".partial-XXXXXX";
-  Fd fd(::mkostemp(partial_.data(), O_APPEND | O_CLOEXEC));
+  const fs::path folder = fs::absolute(path_).parent_path();
+  remove_abandoned(folder);
+  partial_ = folder / fmt::format("{}{:016x}", kPartialPrefix, unpredictable<std::uint64_t>());
+  constexpr int kFlags = O_WRONLY | O_APPEND | O_CLOEXEC;
+  Fd fd(::open(folder.c_str(), O_TMPFILE | kFlags, 0600));
+  is_nameless_ = static_cast<bool>(fd);
+  if (!fd && errno == EOPNOTSUPP) fd = Fd(::open(partial_.c_str(), O_CREAT | O_EXCL | kFlags, 0600));
   if (!fd) fail_errno("cannot create {}", path_.string());
+  ::flock(fd.get(), LOCK_EX);  // Where there are no locks, nothing passes for abandoned.
   file_ = Appender(std::move(fd), path_);
 }
 
@@ -68,6 +89,10 @@ void OutputFile::write_behind() {
 
 void OutputFile::commit() {
   if (partial_.empty()) return;
+  const std::string self = fmt::format("/proc/self/fd/{}", file_.fd());
+  if (std::exchange(is_nameless_, false) &&
+      ::linkat(AT_FDCWD, self.c_str(), AT_FDCWD, partial_.c_str(), AT_SYMLINK_FOLLOW) != 0)
+    fail_errno("cannot create {}", path_.string());
   file_.publish(partial_, [&] {
     require_free_name();  // Minutes may have passed.
     if (may_replace_) {

@@ -10,7 +10,6 @@
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
-#include "bulk/progress.hpp"
 #include "bulk/text.hpp"
 #include "legacy/exports.hpp"
 
@@ -34,10 +33,10 @@ void check_limits(const Row& row, const ReadOptions& options) {
 }  // namespace
 
 std::uint64_t digest_of(const Row& row, std::uint64_t seed) {
-  Marker marker{.digest = seed};
-  marker.count(row);
-  marker.count({});  // Mixes the two, or a sum would not tell which key has which value.
-  return marker.digest;
+  Tally tally{.digest = seed};
+  tally.count(row);
+  tally.count({});  // Mixes the two, or a sum would not tell which key has which value.
+  return tally.digest;
 }
 
 std::uint64_t digest_of_layout(std::string_view declaration) {
@@ -123,17 +122,6 @@ std::optional<Row> RowReader::next() {
     }
   }
   return std::nullopt;
-}
-
-std::uint64_t RowReader::check_ahead() const {
-  if (lines_.is_file()) {
-    RowReader ahead(lines_.again(), options_);
-    for (Progress progress("Checking", lines_.size()); ahead.next();) progress.show(ahead.lines().offset());
-    ahead.require_stated_length();
-    return ahead.rows_;
-  }
-  require_stated_length();
-  return expected_rows().value_or(0);
 }
 
 void RowReader::require_stated_length() const {

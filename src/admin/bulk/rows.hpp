@@ -18,6 +18,8 @@ struct Manifest {
   std::optional<std::uint64_t> digest;  // The sum of digest_of() its rows.
   std::vector<std::string> layouts{};  // Declarations, in the order to send them. They are in the digest too.
 
+  bool is_last_known = false;  // Its writes may not have been acknowledged.
+
   std::uint64_t version() const { return layouts.empty() ? kVersion : kVersionWithLayouts; }
 };
 
@@ -35,6 +37,9 @@ class RowParser {
   virtual bool takes_part_of_a_row() const = 0;
   // After the last row. Throws as parse() does, if the rows together show a mistake.
   virtual void check_all() const {}
+  // Whether that would throw now.
+  virtual bool is_in_doubt() const { return false; }
+  const Layouts& layouts() const { return maker_.layouts(); }
   const std::vector<Layout>& declared() const { return maker_.declared(); }
 
   // The sum over the manifests met so far. Empty unless this is an export.
@@ -69,9 +74,10 @@ struct ReadOptions {
   std::optional<std::uint64_t> rows;
   std::optional<std::uint64_t> bytes;  // The size that it must have.
   Spaces spaces = Spaces::as_header;
-  std::vector<std::string> grants;  // If there are any, a row is bad unless one covers its key.
-  std::optional<Layouts> layouts;   // Of the cluster, if one was asked.
-  std::string prefix{};             // A row is bad unless its key starts with this.
+  std::vector<std::string> grants;   // If there are any, a row is bad unless one covers its key.
+  std::optional<Layouts> layouts;    // Of the cluster, if one was asked.
+  std::string prefix{};              // A row is bad unless its key starts with this.
+  bool suspects_spreadsheet = true;  // A CSV cell is bad if it looks as if one had changed it.
 };
 
 // Tells the format from the first line that is not blank.
@@ -85,11 +91,14 @@ class RowReader {
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
   // as many rows or bytes as it should, or an Error if its rows are not those that were exported.
   std::optional<Row> next();
-  // Call after the first row. Throws what next() would later, if this is a file. A pipe cannot be read twice,
-  // and is only refused if nothing would show that it had ended early. Returns the rows that it has at least.
-  std::uint64_t check_ahead() const;
   // Throws unless the input's producer has said how long it is, since its bytes alone do not show a cut.
   void require_stated_length() const;
+  // As the operator, or else the exports so far, have stated.
+  std::optional<std::uint64_t> expected_rows() const;
+  // Whether only the rows still to come can show if those so far are sound.
+  bool is_in_doubt() const { return parser_->is_in_doubt(); }
+  // The cluster's, with those that the input has declared so far.
+  const Layouts& layouts() const { return parser_->layouts(); }
   const ReadOptions& options() const { return options_; }
   const Lines& lines() const { return lines_; }
   // The layouts that the rows so far need, and the cluster lacked.
@@ -98,7 +107,6 @@ class RowReader {
 
  private:
   std::optional<std::string_view> next_filled_line();
-  std::optional<std::uint64_t> expected_rows() const;
   std::optional<Row> parse(std::string_view line);
   void check_quotes(std::uint64_t first_line);
   // Why the file seems to have been cut in the last line given, if that is row number `row`.

@@ -1,6 +1,8 @@
 #include "bulk/rows.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 
 #include <barrier>
@@ -12,6 +14,7 @@
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
+#include "bulk/row_source.hpp"
 #include "bulk/row_writer.hpp"
 
 namespace tidecast::bulk {
@@ -61,9 +64,10 @@ std::array<std::string, 2> exports_of(const Pairs& pairs) {
 }
 
 TEST(Rows, KeysThatASpreadsheetHasDamagedAreRefusedUnlessMarked) {
-  for (const std::string key : {"1.23457E+11", "1,5E-05", "-1E+20", "1-Mar", "12-Dec-26", "14 Mar 2027",
-                                "14.03.2027", "123456.0", "Sep-02", "3/1/2027", "01/03/27 10:31",
-                                "10:31:00 AM", "#NAME?", "#DIV/0!", "Err:502", "4111111111111110"}) {
+  for (const std::string key :
+       {"1.23457E+11", "1,5E-05", "-1E+20", "1-Mar", "12-Dec-26", "14 Mar 2027", "14.03.2027", "123456.0",
+        "Sep-02", "3/1/2027", "01/03/27 10:31", "10:31:00 AM", "#NAME?", "#DIV/0!", "Err:502",
+        "4111111111111110", "2027/03/01", "2027/3/1 10:31", "3月1日"}) {
     SCOPED_TRACE(key);
     for (const char* title : {"key", "key_escaped"})
       EXPECT_THAT([&] { read(fmt::format("{};value\n{};x\n", title, key)); }, is_bad_row("spreadsheet"));
@@ -78,7 +82,21 @@ TEST(Rows, KeysThatASpreadsheetHasDamagedAreRefusedUnlessMarked) {
   for (const std::string key : {"7", "007", "1e5", "12e34", "2027-01-05", "7:12", "1/2", "#general",
                                 "1-Market", "USD-12", "1.0", "1.2.3", "10.0.0.1", "1.5", "123456789012340"})
     EXPECT_EQ(read("key,value\n" + key + ",x\n"), (Pairs{{key, "x"}}));
-  EXPECT_EQ(read("key,value\n4111111111111110,x\n4111111111111111,x\n").size(), 2);
+  EXPECT_EQ(read("key,value\n4111111111111110,x\n4111111111111111,x\n4111111111111112,x\n").size(), 3);
+}
+
+TEST(Rows, SoIsSuchTextThoughDatesAndDecimalsAreUsualThere) {
+  for (const std::string text : {"1.23457E+11", "1,5E+15", "1-Mar", "#N/A", "12345678901234500000"}) {
+    SCOPED_TRACE(text);
+    const Pairs pairs{{"k", text}};
+    EXPECT_THAT([&] { read(fmt::format("key;value\nk;{}\n", text)); }, is_bad_row("--no-spreadsheet"));
+    EXPECT_EQ(read(fmt::format("key;value\nk;{}\n", text), {.suspects_spreadsheet = false}), pairs);
+    EXPECT_EQ(read(fmt::format("key;value_escaped\nk;'{}\n", text)), pairs);
+    EXPECT_EQ(read(exports_of(pairs)[0], {.rows = 1}), pairs);
+  }
+  for (const std::string text : {"3/1/2027", "2027/03/01", "Mar-27", "1500.0", "1.5e-05", "10:31 AM"})
+    EXPECT_EQ(read("key,value\nk," + text + "\n"), (Pairs{{"k", text}}));
+  EXPECT_THAT(exports_of({{"k", "007"}})[0], testing::HasSubstr("\nk,'007"));
 }
 
 TEST(Rows, AnExportMarksTheKeysThatASpreadsheetWouldAlter) {
@@ -356,7 +374,8 @@ TEST(Rows, AnotherProgramsFileNeedsItsLengthAndTheAdvisedOptionIsEnough) {
   const Scratch scratch;
   const auto check = [&](const char* text, const ReadOptions& options) {
     std::ofstream(scratch / "rows") << text;
-    return RowReader(scratch / "rows", options).check_ahead();
+    RowReader reader(scratch / "rows", options);
+    return RowSource(reader).least_rows();
   };
   for (const auto& [text, advice, options] : std::vector<std::tuple<const char*, const char*, ReadOptions>>{
            {"key,value\na,1\n", "add --rows 1", {.rows = 1}},
@@ -509,12 +528,25 @@ TEST(OutputFile, OneWhoseDraftWasCutReplacesNothing) {
   std::ofstream(scratch / "rows") << "key,value\na,1\n";
   OutputFile output(scratch / "rows", true);
   output.write("key,value\n");
-  for (const auto& file : std::filesystem::directory_iterator(scratch.path())) {
-    if (file.path().filename() != "rows") std::filesystem::resize_file(file, 0);
+  for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::filesystem::read_symlink(open).parent_path() == std::filesystem::canonical(scratch.path()))
+      std::filesystem::resize_file(open, 0);
   }
   output.write("b,2\n");
   EXPECT_THAT([&] { output.commit(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("cut")));
   EXPECT_EQ(read_file(scratch / "rows"), (Pairs{{"a", "1"}}));
+}
+
+TEST(OutputFile, RemovesOnlyTheDraftsThatNobodyIsWriting) {
+  const Scratch scratch;
+  for (const char* name : {"tidecast-partial-left", "tidecast-partial-busy", "book.partial-AbCdEf"})
+    std::ofstream(scratch / name) << "some";
+  const Fd busy(::open((scratch / "tidecast-partial-busy").c_str(), O_WRONLY | O_CLOEXEC));
+  ASSERT_EQ(::flock(busy.get(), LOCK_EX), 0);
+  const OutputFile output(scratch / "rows", false);
+  EXPECT_FALSE(std::filesystem::exists(scratch / "tidecast-partial-left"));
+  EXPECT_TRUE(std::filesystem::exists(scratch / "tidecast-partial-busy"));
+  EXPECT_TRUE(std::filesystem::exists(scratch / "book.partial-AbCdEf"));
 }
 
 TEST(OutputFile, OfSeveralThatEndAtOnceOneGetsTheName) {
@@ -542,14 +574,24 @@ TEST(OutputFile, OfSeveralThatEndAtOnceOneGetsTheName) {
 TEST(Marker, ItsDigestTellsRowsAndTheirOrderApart) {
   const auto digest = [](std::initializer_list<Row> rows) {
     Marker marker;
-    for (const Row& row : rows) marker.count(row);
-    return Marker::decode(marker.encode()).value().digest;
+    for (const Row& row : rows) marker.loaded.count(row);
+    return Marker::decode(marker.encode()).value().loaded.digest;
   };
   EXPECT_NE(digest({{"a", "1"}, {"b", "2"}}), digest({{"b", "2"}, {"a", "1"}}));
   EXPECT_NE(digest({{"a", "1"}, {"b", "2"}}), digest({{"a", "2"}, {"b", "1"}}));
   EXPECT_NE(digest({{"ab", "c"}}), digest({{"a", "bc"}}));
   EXPECT_EQ(Marker{.run = 0xc0ffee}.encode().substr(Marker::kRunOffset, 8), "00c0ffee");
   EXPECT_FALSE(Marker::decode("loading"));
+}
+
+TEST(Marker, ItNamesEachFinishedImportOnce) {
+  Marker marker{
+      .prefix = "lim:", .loaded = {5, 6}, .begun = Marker::Begun::plainly, .earlier = {{1, 2}, {5, 6}}};
+  EXPECT_EQ(Marker::decode(marker.encode()).value().finished(), marker.earlier);
+  marker.done = true;
+  marker.prefix.clear();
+  EXPECT_EQ(Marker::decode(marker.encode()).value().finished(), (std::vector<Tally>{{5, 6}, {1, 2}}));
+  EXPECT_FALSE(Marker::decode(marker.encode() + " later=1"));
 }
 
 }  // namespace

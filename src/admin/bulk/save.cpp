@@ -4,7 +4,6 @@
 
 #include "base/books.hpp"
 #include "base/cluster_id.hpp"
-#include "base/say.hpp"
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
@@ -153,7 +152,7 @@ Layouts layouts_to_export(disk::SpillingTable& table, std::span<const std::strin
 std::uint64_t write_rows(disk::SpillingTable& table, Sequence end, const ExportOptions& options,
                          OutputFile& output) {
   const Layouts layouts = layouts_to_export(table, options.prefixes);
-  Manifest manifest{.sequence = end.value};
+  Manifest manifest{.sequence = end.value, .is_last_known = options.last_known};
   std::uint64_t digest = 0;
   for (const Layout& layout : layouts.all())
     std::ranges::move(declarations_of(layout), std::back_inserter(manifest.layouts));
@@ -265,9 +264,6 @@ Exported finish_export(disk::SpillingTable& table, Sequence end, const ExportOpt
 // A restore keeps such writes, and so makes them true. An export would only claim that they were.
 void expect_committed(disk::PastState& past, Sequence backed_up) {
   const Sequence end = past.point.sequence;
-  if (past.backup.last_proven().value_or(backed_up) < backed_up)
-    say("warning: the backup is one node's last known state, whose last writes may never have been "
-        "acknowledged.\n");
   if (!past.log || !past.log->voter()) return;
   const Sequence committed = std::max(backed_up, disk::last_committed(*past.log->voter()));
   if (committed >= end) return;
@@ -350,6 +346,15 @@ Exported export_rows(const std::string& server, const client::Access& access, co
 
 Exported export_past(const disk::PastOptions& past, const ExportOptions& options, OutputFile& output) {
   disk::PastState state(past, output.spill_folder());
+  // A node's hash agrees with the primary's before the write is acknowledged, so no number in it proves that.
+  if (state.backup.last_proven() && !options.last_known) {
+    fail(
+        "{} is one node's last known state, which may lack acknowledged writes, and may end with some that "
+        "never were. Give --last-known to export it anyway",
+        past.backup.string());
+  }
+  if (!state.backup.last_proven() && options.last_known)
+    fail("{} is no last known state: leave out --last-known", past.backup.string());
   const Sequence backed_up = state.point.sequence;
   state.roll_forward();
   expect_committed(state, backed_up);

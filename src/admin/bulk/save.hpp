@@ -35,6 +35,7 @@ struct ExportOptions {
   bool as_json = false;
   std::vector<std::string> prefixes;  // None: every key.
   bool half_loaded = false;           // Even if an import is unfinished.
+  bool last_known = false;            // The backup is a last known state, and the file is to say so.
 };
 
 struct Exported {

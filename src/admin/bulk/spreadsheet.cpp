@@ -1,6 +1,7 @@
 #include "bulk/spreadsheet.hpp"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <regex>
@@ -23,7 +24,8 @@ bool may_be_a_form(std::string_view key) {
   const std::size_t digits =
       std::find_if_not(key.begin() + start, key.end(), absl::ascii_isdigit) - key.begin();
   if (digits == start || digits == key.size()) return false;
-  if (digits > start + 3) return key.substr(digits) == ".0";
+  if (digits > start + 3) return key.substr(digits) == ".0" || key[digits] == '/';
+  if (key.ends_with("日")) return true;
   switch (key[digits]) {
     case ':': return key.ends_with('M');
     case ' ':
@@ -34,23 +36,52 @@ bool may_be_a_form(std::string_view key) {
   }
 }
 
-}  // namespace
+struct Form {
+  std::regex pattern;
+  std::string_view name;
+  bool is_usual_text = true;
+};
 
-std::string_view spreadsheets_form(std::string_view key) {
-  if (!may_be_a_form(key)) return {};
+const Form* form_of(std::string_view key) {
+  if (!may_be_a_form(key)) return nullptr;
   static const std::string month = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
-  static const std::pair<std::regex, std::string_view> forms[] = {
+  static const std::string time = R"(( \d\d?(:\d\d){1,2}( [AP]M)?)?)";
+  static const Form forms[] = {
+      {std::regex(R"(-?\d([.,]\d+)?E\+\d{2,3})"), "a rounded number", false},
+      {std::regex(R"(\d\d?-)" + month + R"(|\d\d?月\d\d?日)"), "a date", false},
+      {std::regex(R"(#(NAME\?|VALUE!|REF!|DIV/0!|NUM!|NULL!|N/A|ERROR!|####+)|Err:5\d\d)"), "an error",
+       false},
       {std::regex(R"(-?\d([.,]\d+[Ee][+-]|[Ee]\+)\d{2,3})"), "a rounded number"},
       {std::regex(R"(-?\d{4,}\.0)"), "a number with a point"},
       {std::regex(R"([0-3]\d\.[01]\d\.(19|20)\d\d)"), "a date"},
       {std::regex(R"(\d\d?[- ])" + month + R"(([- ](19|20)?\d\d)?|)" + month + R"(-\d\d)"), "a date"},
-      {std::regex(R"([0-3]?\d/[0-3]?\d/(19|20)?\d\d( \d\d?(:\d\d){1,2}( [AP]M)?)?)"), "a date"},
-      {std::regex(R"(\d\d?(:\d\d){1,2} [AP]M)"), "a time"},
-      {std::regex(R"(#(NAME\?|VALUE!|REF!|DIV/0!|NUM!|NULL!|N/A|ERROR!|####+)|Err:5\d\d)"), "an error"}};
-  for (const auto& [pattern, name] : forms) {
-    if (std::regex_match(key.begin(), key.end(), pattern)) return name;
+      {std::regex(R"([0-3]?\d/[0-3]?\d/(19|20)?\d\d)" + time), "a date"},
+      {std::regex(R"((19|20)\d\d/[01]?\d/[0-3]?\d)" + time), "a date"},
+      {std::regex(R"(\d\d?(:\d\d){1,2} [AP]M)"), "a time"}};
+  for (const Form& form : forms) {
+    if (std::regex_match(key.begin(), key.end(), form.pattern)) return &form;
   }
-  return {};
+  return nullptr;
+}
+
+}  // namespace
+
+std::string_view spreadsheets_form(std::string_view key) {
+  const Form* const form = form_of(key);
+  return form ? form->name : "";
+}
+
+std::string_view spreadsheets_form_of_text(std::string_view text) {
+  const Form* const form = form_of(text);
+  return form && !form->is_usual_text ? form->name : "";
+}
+
+void Rounding::count(std::string_view digits, std::uint64_t line) {
+  if (!has_only(digits.substr(kKeptDigits), "0")) {
+    ++exact_;
+  } else if (digits[kKeptDigits - 1] != '0') {
+    if (rounded_++ == 0) example_ = fmt::format("{} on line {}", digits, line);
+  }
 }
 
 bool has_too_many_digits(std::string_view key) {

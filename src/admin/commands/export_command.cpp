@@ -31,6 +31,10 @@ const Command kExport(
       auto* force = app.add_flag("--force")->description("Replace the file if it exists");
       auto* half_loaded =
           app.add_flag("--half-loaded")->description("Export even if an import is unfinished");
+      auto* last_known =
+          app.add_flag("--last-known")
+              ->description("The backup is a last known state, which may end with unacknowledged writes")
+              ->needs(backup);
       app.callback([=] {
         if (prefixes->size() > kMaxPrefixes) fail("--prefix may be given at most {} times", kMaxPrefixes);
         roll.read_into(*past);
@@ -38,13 +42,14 @@ const Command kExport(
         const bulk::ExportOptions options{
             .as_json = *format ? format->as<std::string>() == "jsonl" : defaults_to_json(path),
             .prefixes = *prefixes,
-            .half_loaded = half_loaded->count() > 0};
+            .half_loaded = half_loaded->count() > 0,
+            .last_known = last_known->count() > 0};
         bulk::OutputFile output(path, force->count() > 0);
         const bulk::Exported done = *backup
                                         ? bulk::export_past(*past, options, output)
                                         : bulk::export_rows(node.server(), node.access(), options, output);
-        fmt::print(path == "-" ? stderr : stdout, "Exported {} rows as of write {}.\n", done.rows,
-                   done.sequence.value);
+        fmt::print(path == "-" ? stderr : stdout, "Exported {} rows as of write {}{}.\n", done.rows,
+                   done.sequence.value, options.last_known ? " of a last known state" : "");
       });
     });
 

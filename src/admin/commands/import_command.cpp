@@ -20,15 +20,27 @@ void report_duplicates(const bulk::RowReader& reader) {
     say("Rows with a duplicate key: {}. The last row of each key wins.\n", duplicates.count());
 }
 
+void report_imported(const bulk::Imported& done) try {
+  if (done.resumed_after > 0) answer("Resumed after row {}.\n", done.resumed_after);
+  if (done.resumed_after > 0 && done.resumed_after == done.rows) {
+    answer("No row was put, since a run that stopped had loaded them all. That import is now finished.\n");
+  } else {
+    answer("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
+  }
+} catch (const std::runtime_error& error) {
+  fail("{}. The import is whole, with nothing to resume", error.what());
+}
+
 const Command kImport("import", "Load keys and values from a CSV or JSON Lines file", [](CLI::App& app) {
   auto* file = app.add_option("file", "The file, or - for standard input")->type_name("FILE")->required();
   const ServerOptions node(app);
   auto* server = app.get_option("--server")->required(false);
   auto* check =
       app.add_flag("--check")->description("Only check the file. With --server, also against its layouts");
-  auto* restart =
-      app.add_flag("--restart")
-          ->description("Start at the first row, in place of a stopped import that lacked this flag");
+  auto* restart = app.add_flag("--restart")
+                      ->description(
+                          "Start at the first row, even if these rows were imported before or another import "
+                          "has stopped");
   auto* replace =
       app.add_option("--replace", "Start at the first row, in place of this stopped run")->type_name("RUN");
   auto* prefix =
@@ -44,12 +56,16 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
       app.add_option("--spaces",
                      "What to do with spaces around CSV cells. keep also allows invisible ones around keys")
           ->check(CLI::IsMember({"trim", "keep"}));
+  auto* no_spreadsheet =
+      app.add_flag("--no-spreadsheet")
+          ->description("No spreadsheet has saved this CSV file, so take cells that look as if one had");
   app.callback([=] {
     if (!*check && !*server) throw CLI::RequiredError("--server or --check");
     bulk::ReadOptions reading;
     reading.prefix = prefix->as<std::string>();
     if (reading.prefix.size() > table::kMostImportPrefixBytes)
       fail("--prefix may have at most {} bytes", table::kMostImportPrefixBytes);
+    reading.suspects_spreadsheet = no_spreadsheet->count() == 0;
     if (*rows) reading.rows = whole_number(*rows);
     if (*bytes) reading.bytes = whole_number(*bytes);
     if (*spaces)
@@ -72,14 +88,7 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     }
     try {
       bulk::import_rows(reader, options, [&](const bulk::Imported& done) {
-        if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
-        if (done.resumed_after > 0 && done.resumed_after == done.rows) {
-          fmt::print(
-              "No row was put, since a run that stopped had loaded them all. That import is now finished.\n");
-        } else {
-          fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
-        }
-        std::fflush(stdout);
+        report_imported(done);
         report_duplicates(reader);
       });
     } catch (const bulk::AlreadyLoaded& loaded) {

@@ -34,6 +34,12 @@ constexpr std::size_t kAhead = 16;
 
 }  // namespace
 
+Fd nameless_file(const std::filesystem::path& folder) {
+  std::string name = folder / "tidecast-spill-XXXXXX";
+  Fd file(::mkostemp(name.data(), O_CLOEXEC));
+  return file && ::unlink(name.c_str()) == 0 ? std::move(file) : Fd();
+}
+
 std::filesystem::path spill_folder(const std::filesystem::path& usual) {
   const char* const chosen = ::secure_getenv("TMPDIR");
   return chosen && *chosen ? chosen : usual;
@@ -65,11 +71,8 @@ const SpillFile::Stored& SpillFile::verified(Bytes bytes) const {
 }
 
 void SpillFile::write(Bytes bytes) {
-  if (!file_) {
-    std::string name = folder_ / "tidecast-spill-XXXXXX";
-    file_ = Fd(::mkostemp(name.data(), O_CLOEXEC));
-    if (!file_ || ::unlink(name.c_str()) != 0) fail_to("create", std::strerror(errno));
-  }
+  if (!file_) file_ = nameless_file(folder_);
+  if (!file_) fail_to("create", std::strerror(errno));
   if (end_ + bytes.size() > SpillIndex::kMostBytes) fail_to("write", "it would pass 2 TiB");
   while (!bytes.empty()) {
     const ssize_t done =

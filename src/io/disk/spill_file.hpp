@@ -56,6 +56,9 @@ class SpillFile {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> unindexed_;  // The hashes and places of the unwritten.
 };
 
+// One that ends with the process. Empty if it cannot be made, and `errno` says why.
+Fd nameless_file(const std::filesystem::path& folder);
+
 // Where a tool should spill: TMPDIR if that is set, or else `usual`.
 std::filesystem::path spill_folder(const std::filesystem::path& usual = "/var/tmp");
 

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdio>
+
+#include "bulk/marker.hpp"
+
+namespace tidecast::bulk {
+
+// An input's rows for an import. A file is read twice, and the first time only to check it. A pipe's rows are
+// passed on as they come, unless they are held back in a temporary file until its end has been seen.
+class RowSource {
+ public:
+  // Reads the first row, and checks a file whole.
+  explicit RowSource(RowReader& reader);
+
+  // Null at the end. Valid until the next call.
+  const Row* row() const { return row_ ? &*row_ : nullptr; }
+  // Throws as RowReader::next().
+  void advance();
+
+  // Those that the input has at least.
+  std::uint64_t least_rows() const { return least_rows_; }
+  // False if the input cannot have just so many.
+  bool may_have(std::uint64_t rows) const;
+  // Of all the input's rows. From then on, advance() finds no fault in them.
+  Tally check_whole();
+
+ private:
+  void hold(const Row& row);
+  std::optional<Row> take_held();
+
+  RowReader& reader_;
+  std::optional<Row> row_;
+  std::uint64_t least_rows_ = 0;
+  Tally read_;  // From a pipe.
+  std::optional<Tally> whole_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> held_{nullptr, std::fclose};
+  std::uint64_t held_rows_ = 0;
+  std::string taken_;
+};
+
+}  // namespace tidecast::bulk

@@ -1,0 +1,121 @@
+"""What the data tools call atomic, acknowledged, a number or whole is so."""
+import json
+import os
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from harness import eventually, tidecast
+from resp_client import int64
+from test_archive import Archiver, changes
+from test_bulk import MARKER, on, refusal, spawn, whole  # noqa: F401 (fixture)
+from test_layout_tools import ACCOUNT, declare, put_account, values
+
+MILLISECOND = 1799612830474000
+
+
+def test_a_small_import_is_one_write_whatever_its_records_hold(lab, tmp_path):
+    names, file = [f"limit{n}" for n in range(40)], tmp_path / "book.csv"
+    declare(lab, "wide:? " + " ".join(f"{name} INT" for name in names), "padded:? note TEXT 2000",
+            "huge:? note TEXT 200000")
+    for book in (",".join(["key", *names]) + "\n" + "".join(f"wide:{n}{',7' * 40}\n" for n in range(127)),
+                 "key,note\n" + "".join(f"padded:{n},x\n" for n in range(127))):
+        file.write_text(book)
+        for source in (whole(file), ("-", "--rows", 127), ("-", "--bytes", len(book))):
+            first = lab.client().call("PUT", "before", 1)
+            on(lab, "import", *source, "--restart", input=book)
+            writes = changes("--server", lab.address(5), "--from", first, "--prefix=wide:", "--prefix=padded:")
+            assert len(writes) == 1
+    file.write_text("key,note\n" + "".join(f"huge:{n},x\n" for n in range(20)))
+    assert "--rate" in refusal(lab, "import", *whole(file))
+    assert values(lab, "huge:0") == [None]
+    assert "Imported 20 rows" in on(lab, "import", *whole(file), "--rate", 1000).stdout
+
+
+def test_the_last_of_joined_exports_needs_no_row_to_bring_its_layout(start_lab):
+    source, copy = start_lab(5), start_lab(5)
+    declare(source, "limit:? INT", "halt:? INT")
+    source.converge(source.client().call("WRITE", "PUTINT", "limit:7", 1000))
+    joined = "".join(on(source, "export", "-", "--prefix", prefix).stdout for prefix in ("limit:", "halt:"))
+    on(copy, "import", "-", "--rows", 1, input=joined)
+    assert sorted(on(copy, "layout", "show").stdout.splitlines()) == ["halt:? INT", "limit:? INT"]
+
+
+def test_a_pipe_of_long_numbers_is_loaded_whole_or_not_at_all(lab):
+    declare(lab, "price:? bid INT time INT")
+
+    def prices(first, step):
+        return "key,bid,time\n" + "".join(f"price:{n},1,{first + n * step}\n" for n in range(1000))
+
+    piped = ("import", "-", "--rows", 1000)
+    assert "--no-spreadsheet" in refusal(lab, *piped, input=prices(MILLISECOND, 10))
+    assert values(lab, "price:0", MARKER) == [None, None]
+    for first, step, flags in ((MILLISECOND, 1000, []), (MILLISECOND + 10, 1001, []),
+                               (MILLISECOND, 10, ["--no-spreadsheet"])):
+        assert "Imported 1000 rows" in on(lab, *piped, *flags, input=prices(first, step)).stdout
+        assert values(lab, "price:0", "price:999") == [int64(1) + int64(first + n * step) for n in (0, 999)]
+
+
+def test_a_last_known_state_is_exported_only_as_one(lab, tmp_path):
+    lab.converge(lab.client().call("PUT", "limit", 9_000_000))
+    on(lab, "backup", "--last-known", saved := tmp_path / "saved")
+    on(lab, "backup", ordinary := tmp_path / "ordinary")
+    refused = tidecast("export", "-", "--backup", saved, check=False)
+    assert (refused.returncode, refused.stdout) == (1, "") and "last known state" in refused.stderr
+    assert tidecast("export", "-", "--backup", ordinary, "--last-known", check=False).returncode == 1
+    for file in (tmp_path / "book.csv", tmp_path / "book.jsonl"):
+        assert "of a last known state" in tidecast("export", file, "--backup", saved, "--last-known").stdout
+        assert "last_known" in file.read_text() and "1 rows" in tidecast("import", "--check", file).stdout
+
+
+def test_an_archive_names_fields_from_any_write_on_and_guesses_no_number(lab, tmp_path):
+    whole_log, late = tmp_path / "whole", tmp_path / "late"
+    with Archiver(lab, whole_log) as archiver:
+        archiver.reach(lab.client().call("PUT", "first", 1))
+        declare(lab, ACCOUNT)
+        put_account(lab, "account:7", limit=1000, state="shut")
+        lab.client().call("PUT", "between", 1)
+        number = lab.client().call("WRITE", "PATCHFIELDS", "account:7", 1, "state", "open")
+        archiver.reach(number)
+    with Archiver(lab, late, "--from", str(number)) as archiver:
+        archiver.reach(number)
+
+    def shown(archive):
+        result = tidecast("changes", "--log", archive, "--from", number, "--key", "account:7", "--json")
+        change, = json.loads(result.stdout)["changes"]
+        assert "value_int64" not in change and ("fields" in change) != ("--backup" in result.stderr)
+        return change.get("fields")
+
+    assert shown(whole_log) == shown(late) == {"state": "open"}
+    for note in tmp_path.glob("*/layouts-*"):
+        note.write_bytes(note.read_bytes()[:-1])
+    assert (shown(whole_log), shown(late)) == ({"state": "open"}, None)
+
+
+def test_a_pruned_archive_still_names_fields(start_lab, tmp_path):
+    lab, archive = start_lab(5, settings={"storage.retain_log": "128MiB"}), tmp_path / "archive"
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(lab.client().call("PUT", "first", 1))
+        declare(lab, ACCOUNT)
+        notes = set(archive.glob("layouts-*"))
+        while len(list(archive.glob("log-*"))) < 2:
+            archiver.reach(lab.client().pipeline(("PUT", "k", os.urandom(250_000)) for _ in range(30))[-1])
+        eventually(lambda: set(archive.glob("layouts-*")) - notes)
+        archiver.reach(number := put_account(lab, "account:7", limit=1000, state="open"))
+    min(archive.glob("log-*")).unlink()
+    write, = changes("--log", archive, "--from", number, "--key", "account:7")
+    assert write["changes"][0]["fields"] == {"limit": 1000, "state": "open"}
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_tool_that_a_signal_ends_leaves_no_file(tmp_path, spawn, number):  # noqa: F811
+    (folder := tmp_path / "backups").mkdir()
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        process = spawn("backup", folder / "book.backup", "--server", "%s:%d" % silent.getsockname())
+        with silent.accept()[0]:
+            assert any(file.resolve().parent == folder for file in Path(f"/proc/{process.pid}/fd").iterdir())
+            process.send_signal(number)
+            assert process.wait() == -number
+    assert not list(folder.iterdir())
