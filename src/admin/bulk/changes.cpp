@@ -24,8 +24,8 @@ struct Book {
   Book(disk::SnapshotFile& file, wal::Catalog* log) : point(file.load(table, log)), cluster(file.cluster()) {}
 
   // Before apply(). Returns the record's misfits, which that leaves out, as a node does.
-  std::set<Sequence> prepare(const log::Record& record) {
-    const std::set<Sequence>& misfits = table.prepare(record);
+  std::set<Sequence> prepare(const log::Record& record, const disk::SpillingTable::KeyTest& needed) {
+    const std::set<Sequence>& misfits = table.prepare(record, needed);
     if (!misfits.empty() && !cluster) fail_to_fit(record);  // The log may be another cluster's.
     return misfits;
   }
@@ -397,7 +397,10 @@ class Printer {
     check_commit(record.header);
     if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
-    if (book_) style_.left_out = book_->prepare(record);
+    const auto is_shown = [&](std::string_view key) {
+      return timing != Timing::early && record.header.last() >= style_.from && style_.filter.admits(key);
+    };
+    if (book_) style_.left_out = book_->prepare(record, std::cref(is_shown));
     if (book_) style_.before = &book_->table.table();
     if (timing == Timing::early) late_lines_.clear();
     if (timing == Timing::within) text_ += std::exchange(late_lines_, {});

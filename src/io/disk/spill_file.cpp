@@ -113,11 +113,16 @@ void SpillFile::flush() {
   unindexed_.clear();
 }
 
-std::optional<table::Entry> SpillFile::take(std::string_view key) {
+std::optional<table::Entry> SpillFile::take(std::string_view key,
+                                            const std::function<bool(std::size_t)>& stays) {
   const Stored* stored = nullptr;
   const auto has_key = [&](std::uint64_t place) {
-    Bytes bytes = read(place, std::min(largest_, kUsualBytes));
-    const std::size_t size = load<Stored>(bytes.data()).size();
+    Bytes bytes = read(place, std::min(largest_, std::max(kUsualBytes, sizeof(Stored) + key.size())));
+    const auto head = load<Stored>(bytes.data());
+    if (stays && head.key_size == key.size() && to_text(bytes.subspan(sizeof head)).starts_with(key) &&
+        stays(head.value_size))
+      return false;
+    const std::size_t size = head.size();
     if (size > bytes.size()) bytes = read(place, std::min(size, kChunkBytes));
     stored = &verified(bytes);
     return stored->key() == key;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/fd.hpp"
 #include "base/random.hpp"
@@ -24,7 +25,8 @@ class SpillFile {
   void add(std::string_view key, const table::Entry& entry);
   void flush();
   // Removes that key's entry, and returns it. It is valid until the next call.
-  std::optional<table::Entry> take(std::string_view key);
+  // If `stays` returns true for the size of its value, it is left there, and may not have been verified.
+  std::optional<table::Entry> take(std::string_view key, const std::function<bool(std::size_t)>& stays = {});
   // As Table::scan(), while nothing changes.
   std::optional<std::uint64_t> scan(std::uint64_t cursor, const table::Visitor& visit);
 

@@ -14,6 +14,8 @@ using table::Space;
 constexpr std::uint64_t kSlack = 8 << 20;
 // The slots of so many keys are fetched together, so that the waits overlap.
 constexpr std::size_t kBurst = 16;
+// Bringing in a smaller value costs little more than finding its size.
+constexpr std::size_t kLeastOwedBytes = 2048;
 
 bool is_users(const writes::Plan::Step& step) { return step.changes_key() && step.space == Space::user; }
 
@@ -92,7 +94,7 @@ void SpillingTable::replay(Bytes records, log::Point& replayed) {
   while (const auto record = log::take_intact_record(records)) {
     replayed.advance(*record);
     plan(*record);
-    if (!writes::Applier(*table_).run(*record, plan_, true)) fail_as_damaged();
+    if (!run_plan(*record, true)) fail_as_damaged();
   }
   if (!records.empty()) fail("the snapshot is malformed: a block ends inside a record");
 }
@@ -111,6 +113,7 @@ log::Point SpillingTable::finish(const log::Point& replayed, const snapshot::End
 }
 
 void SpillingTable::save(std::uint64_t capacity, const log::Point& applied, const Sink& sink) {
+  pay_all();
   snapshot::write_preamble({capacity}, sink);
   snapshot::BlockWriter blocks;
   blocks.write(BlockKind::start, bytes_of(applied), sink);
@@ -124,9 +127,12 @@ void SpillingTable::save(std::uint64_t capacity, const log::Point& applied, cons
   blocks.write(BlockKind::end, bytes_of(snapshot::End{applied, hash()}), sink);
 }
 
-void SpillingTable::plan(const log::Record& record) {
+void SpillingTable::plan(const log::Record& record, const KeyTest& needed) {
+  if (owed_.memory() > budget_) pay_all();
   spill_if_full();
   plan_.clear();
+  to_owe_.clear();
+  misfits_.clear();
   if (record.header.kind != log::RecordKind::writes) return;
   const std::optional<std::uint64_t> most_growth = plan_.add(record, table_->view());
   if (!most_growth) fail("malformed changes in the log record after write {}", record.header.previous.value);
@@ -136,32 +142,56 @@ void SpillingTable::plan(const log::Record& record) {
     rest = rest.subspan(burst.size());
     for (const writes::Plan::Step& step : burst) prefetch(step.hashed_key());
     for (const writes::Plan::Step& step : burst) {
-      if (is_users(step)) bring_in(step.hashed_key().bytes);
+      if (!is_users(step)) continue;
+      const std::string_view key = step.hashed_key().bytes;
+      if (step.is_patch() && !(needed && needed(key))) {
+        reach_for_patch(key, std::size_t{step.offset} + step.size);
+      } else {
+        bring_in(key);
+      }
     }
   }
   make_room(*most_growth);
   if (renewals != renewals_)
     require(plan_.make(record, table_->view()), "a plan can be made for a new table");
+  if (owed_.is_empty()) return;
+  plan_.drop_steps([&](const writes::Plan::Step& step) {
+    if (!is_users(step) || !owed_.size_of(step.hashed_key().bytes)) return false;
+    to_owe_.push_back(step);
+    return true;
+  });
 }
 
-const std::set<Sequence>& SpillingTable::prepare(const log::Record& record) {
-  plan(record);
+bool SpillingTable::run_plan(const log::Record& record, bool skips_misfits) {
+  for (const writes::Plan::Step& step : to_owe_) {
+    if (!misfits_.contains(step.by))
+      owed_.add(step.hashed_key().bytes, {step.by, step.offset, {step.bytes, step.size}});
+  }
+  return writes::Applier(*table_).run(record, plan_, skips_misfits);
+}
+
+const std::set<Sequence>& SpillingTable::prepare(const log::Record& record, const KeyTest& needed) {
+  plan(record, needed);
   const auto may_misfit = [](const writes::Plan::Step& step) { return is_users(step) && step.is_patch(); };
-  misfits_.clear();
   if (std::ranges::any_of(plan_.steps(), may_misfit)) misfits_ = writes::leave_out_misfits(plan_, *table_);
   return misfits_;
 }
 
 bool SpillingTable::apply(const log::Record& record, bool is_strict) {
-  const bool is_done =
-      writes::list_as_left_out(*table_, misfits_) && writes::Applier(*table_).run(record, plan_, !is_strict);
+  const bool is_done = writes::list_as_left_out(*table_, misfits_) && run_plan(record, !is_strict);
   if (table_->is_damaged()) fail_as_damaged();
   return is_done;
 }
 
 void SpillingTable::change(const writes::Change& change, Sequence by) {
   const table::BareKey key{Space::user, change.key};
-  table_with(change.key);
+  if (owed_.memory() > budget_) pay_all();
+  spill_if_full();
+  if (change.kind != writes::ChangeKind::patch) {
+    bring_in(change.key);
+  } else if (reach_for_patch(change.key, change.offset + change.bytes.size())) {
+    return owed_.add(change.key, {by, change.offset, change.bytes});
+  }
   if (change.kind == writes::ChangeKind::put) put(key, {change.bytes, by});
   if (change.kind == writes::ChangeKind::patch)
     std::ignore = table_->patch(key, change.offset, change.bytes, by);
@@ -177,11 +207,47 @@ const table::Table& SpillingTable::table_with(std::string_view key) {
 
 void SpillingTable::bring_in(std::string_view key) {
   const std::optional<table::Entry> entry = file_.is_empty() ? std::nullopt : file_.take(key);
-  if (!entry) return;
-  const std::uint64_t whole_used = used(), whole_hash = hash();
-  put({Space::user, key}, *entry);
+  if (entry) admit(key, *entry);
+}
+
+// Returns true if that key's value stays in the file, and can be owed a patch that ends there.
+bool SpillingTable::reach_for_patch(std::string_view key, std::size_t end) {
+  if (const std::optional<std::size_t> size = owed_.size_of(key)) {
+    if (end > *size) bring_in(key);
+    return end <= *size;
+  }
+  bool stays = false;
+  const auto may_stay = [&](std::size_t size) {
+    stays = size >= std::max(end, kLeastOwedBytes);
+    if (stays) owed_.open(key, size);
+    return stays;
+  };
+  if (const auto entry = file_.is_empty() ? std::nullopt : file_.take(key, std::cref(may_stay)))
+    admit(key, *entry);
+  return stays;
+}
+
+void SpillingTable::admit(std::string_view key, const table::Entry& entry) {
+  const std::uint64_t whole_used = used(), whole_hash = stored_hash();
+  put({Space::user, key}, entry);
   spilled_used_ = whole_used - table_->used();
   spilled_hash_ = whole_hash - table_->hash();
+  owed_.pay(key, [&](const OwedPatches::Patch& patch) {
+    if (!table_->patch({Space::user, key}, patch.offset, patch.bytes, patch.by)) fail_as_damaged();
+  });
+}
+
+void SpillingTable::pay_all() {
+  while (!owed_.is_empty()) {
+    const std::string key = owed_.any_key();
+    table_with(key);
+    if (owed_.size_of(key)) fail_as_damaged();
+  }
+}
+
+std::uint64_t SpillingTable::hash() {
+  pay_all();
+  return stored_hash();
 }
 
 void SpillingTable::put(const table::BareKey& key, const table::Entry& entry) {
@@ -200,7 +266,7 @@ void SpillingTable::make_room(std::uint64_t bytes) {
 }
 
 void SpillingTable::renew(std::uint64_t capacity, bool spills) {
-  const std::uint64_t whole_used = used(), whole_hash = hash();
+  const std::uint64_t whole_used = used(), whole_hash = stored_hash();
   const std::unique_ptr<table::Table> old = std::exchange(table_, make_table(capacity));
   ++renewals_;
   const table::Visitor move = [&](const table::BareKey& key, const table::Entry& entry) {
@@ -214,6 +280,7 @@ void SpillingTable::renew(std::uint64_t capacity, bool spills) {
 }
 
 void SpillingTable::for_each(const table::Visitor& visit) {
+  pay_all();
   for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = file_.scan(*cursor, visit);
   table_->scan(0, SIZE_MAX, visit);
 }

@@ -129,9 +129,79 @@ TEST_F(SpillingTableTest, OneRecordMayTouchMoreThanTheTableHolds) {
   expect_state_of(book, table);
 }
 
+TEST_F(SpillingTableTest, APatchOfALargeValueBringsNothingIn) {
+  TestBook book(kCapacity);
+  for (int i = 0; i < 20; ++i) book.put(std::to_string(i), book.text(100'000));
+  SpillingTable table(folder, kBudget);
+  load(table, still(book));
+  table.table_with("none");
+  book.on_record = [&](Bytes bytes) {
+    const log::Record record = log::take_record(bytes).value();
+    table.prepare(record);
+    ASSERT_TRUE(table.apply(record));
+    ASSERT_EQ(table.table().keys(), 0);
+  };
+  for (std::uint32_t i = 0; i < 200; ++i) {
+    Buffer request;
+    const std::string key = std::to_string(i % 20), bytes = book.text(30);
+    writes::encode_write(std::array{writes::Clause{writes::Verb::patch, key, bytes, i}}, request);
+    book.write_record(request);
+  }
+  EXPECT_EQ(table.hash(), book.table.hash());
+  expect_state_of(book, table);
+}
+
+TEST_F(SpillingTableTest, OwedPatchesKeepTheirPlaceAmongOtherChanges) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    TestBook book(kCapacity, seed);
+    Random random(seed);
+    const auto any_key = [&] { return std::to_string(random.below(60)); };
+    const auto any_value = [&] { return book.text(random.chance(0.2) ? 100 : 3000 + random.below(9000)); };
+    const auto change = [&] {
+      Buffer requests;
+      for (auto left = 1 + random.below(8); left > 0; --left) {
+        const std::string key = any_key(), value = any_value();
+        const auto offset = static_cast<std::uint32_t>(random.below(64));
+        const writes::Clause clause =
+            random.chance(0.9)
+                ? writes::Clause{writes::Verb::patch, key, std::string_view(value).substr(70, 20), offset}
+            : random.chance(0.7) ? writes::Clause{writes::Verb::put, key, value}
+                                 : writes::Clause{writes::Verb::remove, key};
+        writes::encode_write(std::array{clause}, requests);
+      }
+      book.write_record(requests);
+    };
+    for (int i = 0; i < 100; ++i) book.put(any_key(), any_value());
+
+    Buffer stream;
+    snapshot::SnapshotWriter writer(book.feed, {}, 2048, snapshot::Records::carried);
+    book.feed.poll(book.applied);
+    const Sink sink = [&](Bytes bytes) {
+      append(stream, bytes);
+      if (!writer.has_scanned()) change();
+    };
+    while (writer.step(sink) != snapshot::SnapshotWriter::Step::done) {
+      if (writer.has_scanned()) book.feed.poll(book.applied);
+    }
+    SpillingTable table(folder, kBudget);
+    load(table, stream);
+
+    book.on_record = [&](Bytes bytes) {
+      const log::Record record = log::take_record(bytes).value();
+      ASSERT_TRUE(table.prepare(record, [](std::string_view key) { return key == "7"; }).empty());
+      ASSERT_TRUE(table.apply(record, true));
+    };
+    for (int i = 0; i < 1500; ++i) change();
+    expect_state_of(book, table);
+  }
+}
+
 TEST_F(SpillingTableTest, LeavesOutAllOfAWriteThatDoesNotFitASpilledKey) {
   TestBook book(kCapacity);
   for (int i = 0; i < 1000; ++i) book.put(std::to_string(i), book.text(100));
+  const std::string large = book.text(100'000);
+  book.put("large", large);
   SpillingTable table(folder, kBudget);
   load(table, still(book));
   table.table_with("none");
@@ -145,10 +215,12 @@ TEST_F(SpillingTableTest, LeavesOutAllOfAWriteThatDoesNotFitASpilledKey) {
   };
   Buffer request;
   writes::encode_write(std::array{writes::Clause{writes::Verb::put, "2", "new"},
+                                  writes::Clause{writes::Verb::patch, "large", "patched", 0},
                                   writes::Clause{writes::Verb::patch, "1", "x", 150}},
                        request);
   book.write_record(request);
   EXPECT_EQ(table.table_with("2").find({table::Space::user, "2"}).value().value.size(), 100);
+  EXPECT_TRUE(to_text(table.table_with("large").find({table::Space::user, "large"}).value().value) == large);
   EXPECT_THAT(writes::left_out_of(table.table()), testing::ElementsAre(book.applied.sequence));
 }
 
