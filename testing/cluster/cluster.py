@@ -22,11 +22,18 @@ STEADY = {"timers.election": "2s"}
 CROWDED = {"timers.heartbeat": "10ms", **SMALL_BUFFER}
 
 
+def own_cores(count):
+    """Cores to pin threads to. Each of pytest's workers has its own, since a thread that yields gets no turn
+    beside another lab's busy one."""
+    cores = sorted(os.sched_getaffinity(0))
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    first = worker * len(cores) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    return [cores[(first + each) % len(cores)] for each in range(count)]
+
+
 def appliers(counts):
     """Settings that give nodes so many applier threads, as in appliers({"0-4": 2})."""
-    cores = sorted(os.sched_getaffinity(0))
-    return {f"{nodes}:applier_cores": [cores[(os.getpid() + each) % len(cores)] for each in range(count)]
-            for nodes, count in counts.items()}
+    return {f"{nodes}:applier_cores": own_cores(count) for nodes, count in counts.items()}
 
 
 def names(nodes):

@@ -1,4 +1,5 @@
 """Drives `tidecast` and its labs from tests. conftest.py makes fixtures of this."""
+import fcntl
 import json
 import os
 import socket
@@ -20,6 +21,8 @@ NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 # Loose enough for two busy cores. A test of one timer overrides it.
 RELAXED = {"timers.scale": 20, "timers.staleness": "100ms", "timers.transfer_idle": "3s"}
+# Labs of so many replicas starve each other, so they take turns.
+CROWD = 32
 # True of most tests' clusters. The tests of these statements withdraw them.
 os.environ.update(TIDECAST_NO_OTHER_SITE="true", TIDECAST_NONE_WAS_REPLACED="true")
 
@@ -101,6 +104,7 @@ class Lab:
         self.may_fail = set()  # Nodes that the test expects to end with an error.
         self._program = program
         self._clients = []
+        self._crowd_lock = None
 
     def run(self, verb, *arguments, **options):
         """`tidecast lab VERB --dir DIR ARGUMENTS`, as in run("fault", "--to", "5-6", "--drop", 0.05)."""
@@ -108,6 +112,9 @@ class Lab:
 
     def up(self, replicas=4, *options, memory="32MiB", settings=None, **run_options):
         """`settings` add to RELAXED; None as a value restores the node's default. It ends with pytest."""
+        if replicas is not None and int(replicas) >= CROWD and not self._crowd_lock:
+            self._crowd_lock = os.open(Path(__file__), os.O_RDONLY)
+            fcntl.flock(self._crowd_lock, fcntl.LOCK_EX)
         arguments = ["--memory", memory, "--owner", os.getpid(), *options]
         arguments += ["--replicas", replicas] if replicas is not None else []
         arguments += ["--idle", "sleep"] if "--idle" not in options else []
@@ -118,7 +125,12 @@ class Lab:
     def down(self):
         while self._clients:
             self._clients.pop().close()
-        self.run("down")
+        try:
+            self.run("down")
+        finally:
+            if self._crowd_lock:
+                os.close(self._crowd_lock)
+                self._crowd_lock = None
 
     def status(self):
         return json.loads(self.run("status", "--json").stdout)

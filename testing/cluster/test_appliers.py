@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG, STEADY, Cluster, appliers
+from cluster import SMALL_LOG, STEADY, Cluster, appliers, own_cores
 from deployed import threads_of
 from harness import eventually, tidecast
 from load import Load
@@ -107,7 +107,7 @@ def test_no_promise_breaks_under_faults(start_lab, rounds):
 
 
 def test_threads_keep_off_the_node_s_core(start_lab):
-    own, background = min(os.sched_getaffinity(0)), max(os.sched_getaffinity(0))
+    own, background = own_cores(2)
     places = ["background_cores", "clients.cores", "catchup.cores", "storage.cores"]
     lab = start_lab(4, settings={"3:core": own, **{f"3:{place}": [background] for place in places}})
     pid = lab.node(3)["pid"]
@@ -127,7 +127,7 @@ def test_threads_keep_off_the_node_s_core(start_lab):
 
 
 def test_without_background_cores_a_door_that_is_made_again_may_still_run_anywhere(start_lab):
-    lab = start_lab(4, settings={"3:core": min(os.sched_getaffinity(0)), "3:background_cores": ""})
+    lab = start_lab(4, settings={"3:core": own_cores(1)[0], "3:background_cores": ""})
 
     def door_cores():
         door, = threads_of(lab.node(3)["pid"], "table door")

@@ -1,12 +1,11 @@
 """`tidecast bench` on a real lab. These assert counts and right answers, never speed."""
 import json
-import os
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from cluster import VOTERS, Cluster
+from cluster import VOTERS, Cluster, own_cores
 from harness import TIDECAST, eventually, tidecast
 
 LOAD = ["--keys", 20000, "--writes", 2000, "--reads", 2000, "--seconds", 0.3, "--json"]
@@ -49,7 +48,7 @@ def test_reads_that_fall_back_are_checked_and_only_the_last_refusal_counts(lab):
 
 
 def test_readers_take_turns_with_crowded_replicas(start_lab):
-    core = max(os.sched_getaffinity(0))
+    core, = own_cores(1)
     lab = start_lab(6, "--idle", "yield", "--cores", core, "--share-session", "--nice", 0)
     assert bench("--dir", lab.dir, "--reader-cores", core)["reads_per_s"] > 0
 

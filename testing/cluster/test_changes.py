@@ -9,7 +9,7 @@ from contextlib import suppress
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
-from cluster import SMALL_LOG, STEADY, VOTERS, cursor_at
+from cluster import SMALL_LOG, STEADY, VOTERS, cursor_at, own_cores
 from harness import eventually, tidecast
 from test_archive import changes, refusal, stop_once_committed
 from test_bulk import spawn  # noqa: F401
@@ -226,7 +226,7 @@ def test_the_log_holds_a_write_that_the_primary_has_answered_and_not_yet_applied
     # So that a request overtakes the node's thread. It does by itself too, but less often.
     for thread in Path(f"/proc/{lab.node(primary)['pid']}/task").iterdir():
         with suppress(OSError):
-            os.sched_setaffinity(int(thread.name), {min(os.sched_getaffinity(0))})
+            os.sched_setaffinity(int(thread.name), own_cores(1))
             if (thread / "comm").read_text() == "clients\n":
                 os.sched_setscheduler(int(thread.name), os.SCHED_FIFO, os.sched_param(1))
     writers = [lab.client() for _ in range(50)]

@@ -8,20 +8,14 @@ from pathlib import Path
 
 import pytest
 
+from cluster import names, own_cores
 from harness import TIDECAST, open_bug
 
 DEMO = Path(__file__).parents[2] / "benchmarks" / "demo.py"
 
 
-def two_cores():
-    """Tests that run side by side get different ones."""
-    cores = sorted(os.sched_getaffinity(0))
-    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    return ",".join(str(cores[(2 * worker + offset) % len(cores)]) for offset in range(2))
-
-
 def start(folder, *options):
-    command = ["env", "--default-signal", f"TIDECAST={TIDECAST}", "taskset", "-c", two_cores(),
+    command = ["env", "--default-signal", f"TIDECAST={TIDECAST}", "taskset", "-c", names(own_cores(2)),
                sys.executable, "-B", DEMO, "--seconds", "0.2", "--in", folder, *options]
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
 

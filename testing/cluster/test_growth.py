@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, appliers
+from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, appliers, own_cores
 from harness import NEEDS_ROOT, PYTHON_LIBRARY, eventually, open_bug, run, tidecast
 from load import Load
 from operating import BRISK, status
@@ -41,7 +41,7 @@ def test_a_loaded_cluster_grows_with_no_restart_and_no_refusal(start_lab, tmp_pa
     # Under this bound only a node that withdraws its table refuses. benchmarks/growth.py has the real one.
     lab = start_lab(6, memory="4MiB", settings={
         **BRISK, **STEADY, **SMALL_LOG, **appliers({"1,5": 2}), "timers.staleness": "10s",
-        "0:sequencer_cores": appliers({0: 2})["0:applier_cores"], "0:idle": "yield",
+        "0:sequencer_cores": own_cores(2), "0:idle": "yield",
         "find.patterns": json.dumps(["pos:?:*"]), "memory_ceiling": "24MiB", "1,5:memory_ceiling": "600MiB",
         "2:memory": "8MiB", "6:memory": "24MiB"})
     cluster = Cluster(lab)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster import own_cores
 from harness import NEEDS_ROOT, RELAXED, TIDECAST, eventually, tidecast
 from resp_client import ReplyError
 
@@ -75,7 +76,7 @@ def test_status_describes_each_node(lab):
 @pytest.mark.parametrize("options", [
     ("--fabric", "bridge"),
     ("--mtu", 1500),
-    ("--idle", "yield", "--cores", ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))),
+    ("--idle", "yield", "--cores", ",".join(map(str, own_cores(2)))),
     pytest.param(("--link", "xdp"), marks=NEEDS_ROOT),
     pytest.param(("--link", "xdp", "--fabric", "bridge"), marks=NEEDS_ROOT),
 ], ids=lambda options: "".join(map(str, options[:2] if "--idle" in options else options)))
@@ -102,7 +103,7 @@ def test_sixty_four_replicas(start_lab):
 
 def test_a_crowded_lab_says_which_timers_it_lengthens(new_lab):
     lab = new_lab()
-    up = lab.up(11, "--cores", min(os.sched_getaffinity(0)), "--no-wait", settings=dict.fromkeys(RELAXED))
+    up = lab.up(11, "--cores", *own_cores(1), "--no-wait", settings=dict.fromkeys(RELAXED))
     assert "timers.scale=4 and timers.staleness=4ms" in up.stdout
     assert lab.status()["relaxed"] == ["timers.scale=4", "timers.staleness=4ms"]
     assert "staleness = '4ms'" in Path(lab.node(11)["config"]).read_text()

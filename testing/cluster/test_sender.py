@@ -5,12 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from cluster import STEADY, Cluster
+from cluster import STEADY, Cluster, own_cores
 from harness import NEEDS_ROOT, eventually, run, tidecast
 
 
 def senders(count):
-    return {"0-4:idle": "yield", "0-4:sender_cores": (sorted(os.sched_getaffinity(0)) * count)[:count]}
+    return {"0-4:idle": "yield", "0-4:sender_cores": own_cores(count)}
 
 
 @pytest.mark.parametrize("count", [1, 2])

@@ -1,16 +1,15 @@
 """Voters that decide writes on several `sequencer_cores`."""
 import json
-import os
 import re
 
 import pytest
+from cluster import own_cores
 from harness import tidecast
 from test_torture import SMALL
 
 
 def start(start_lab, threads=3, **settings):
-    cores = (sorted(os.sched_getaffinity(0)) * threads)[:threads]
-    return start_lab(4, settings={"0-4:idle": "yield", "0-4:sequencer_cores": cores, **settings})
+    return start_lab(4, settings={"0-4:idle": "yield", "0-4:sequencer_cores": own_cores(threads), **settings})
 
 
 def shards_turns(lab):

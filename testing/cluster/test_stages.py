@@ -3,6 +3,7 @@ import json
 import os
 from pathlib import Path
 
+from cluster import own_cores
 from harness import NEEDS_ROOT, eventually, tidecast
 
 
@@ -13,7 +14,7 @@ def bench(lab, *arguments, writes=2000):
 
 
 def test_a_run_reports_every_stage(start_lab):
-    lab = start_lab(5, settings={"0-4:idle": "yield", "0-4:sequencer_core": min(os.sched_getaffinity(0))})
+    lab = start_lab(5, settings={"0-4:idle": "yield", "0-4:sequencer_core": own_cores(1)[0]})
     report = bench(lab)
     assert set(report["stages"]) == {"load", "clients", "sequencer", "primary", "standby", "replica",
                                      "receiving", "log", "switch"}

@@ -6,7 +6,7 @@ import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from cluster import STEADY, Cluster, always, appliers
+from cluster import STEADY, Cluster, always, appliers, own_cores
 from deployed import LIBC, stuck, threads_of
 from harness import NEEDS_ROOT, comes_true, eventually
 from load import Load
@@ -96,7 +96,7 @@ def test_a_stalled_voter_with_the_longest_log_does_not_block_an_election(start_l
 
 
 def test_a_primary_with_a_stalled_sequencer_goes_on_as_a_standby(start_lab):
-    settings = {"0:idle": "yield", "0:sequencer_cores": [min(os.sched_getaffinity(0))]}
+    settings = {"0:idle": "yield", "0:sequencer_cores": own_cores(1)}
     lab = start_lab(4, settings={**TIMERS, **settings})
     with Load(Cluster(lab), watch=[0]) as load:
         load.await_reads()

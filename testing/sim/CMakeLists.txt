@@ -1,5 +1,9 @@
 set(parts 8)
 tidecast_layer(sim USES replication snapshot disk link fault TEST_PARTS ${parts})
+# It has one thread, so its tests do not run under this sanitizer.
+if(TIDECAST_TESTS AND TIDECAST_SANITIZE STREQUAL thread)
+  set_target_properties(sim_test PROPERTIES EXCLUDE_FROM_ALL TRUE)
+endif()
 
 # The parts run every scenario with seed 1.
 if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)

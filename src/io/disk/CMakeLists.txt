@@ -1,1 +1,1 @@
-tidecast_layer(disk USES frame writes wal snapshot LEGACY folders.cpp)
+tidecast_layer(disk USES frame writes wal snapshot LEGACY folders.cpp TEST_PARTS 4)
