@@ -86,7 +86,6 @@ def test_a_plain_connection_gets_no_bytes_whatever_library_it_names(lab, writer)
     reads = [("READ", "account:7"), ("READ", "small"), ("READ", *["large"] * 7), ("FIND", "account:*"),
              ("FIND", "p:?:*", 1), ("FIND", "p:?:*", 2),
              ("READRANGE", "account:7", 0, 1), ("READRANGE", "account:7", 15, 4), ("LIST", "odd", 0),
-             *(("CHANGES", cursor, "WAIT", 30_000, "PREFIX", key) for key in ("account", "small", "odd")),
              ("CHANGES", cursor, "PACKED"), ("CHANGES", cursor, "RAW"), ("DISCARDS",)]
 
     def read_all(client, words):
@@ -102,6 +101,9 @@ def test_a_plain_connection_gets_no_bytes_whatever_library_it_names(lab, writer)
         for words in [*reads, ("EXPORT", "small"), ("SNAPSHOT",)]:
             with pytest.raises(ReplyError, match=r"CLIENT RAW.*\+bytes"):
                 read_all(client, words)
+        assert changes_through(client, cursor, last, *"PREFIX account PREFIX small PREFIX odd".split()) == [
+            [b"putfields", b"account:7", [*named()[:-1], [255] * 100]], [b"put", b"small", [*int64(100)]],
+            [b"put", [*b"odd\xff"], b"text"]]
     for request in (["RAW"], ["SETNAME", "desk+bytes"]):
         client = lab.client(5, patience=30, raw=False)
         client.call("CLIENT", *request)
@@ -147,6 +149,46 @@ def test_changes_name_whole_fields_however_a_write_is_logged(writer, plain):
                        [b"patchfields", b"account:7", [b"state", b"oven", b"notes", [0, b"N"]]],
                        [b"patchfields", b"account:7", [b"notes", [6, b"ab"]]],
                        [b"remove", b"account:7"], [b"put", b"motto", "é".encode()]]
+
+
+def test_a_feed_gives_whole_characters_and_passes_halves_of_them(writer, plain):
+    """K2173. The PATCH is logged as 0.9.0 logged the PUT."""
+    old, new = ((name + " " * 93).encode() for name in ("Müller", "Möller"))
+    writer.call("WRITE", "PUT", "name", old, *put_account(notes=old))
+    cursor = writer.call("CHANGES", "NOW")[0]
+    writer.call("WRITE", "PUT", "name", new, *put_account(notes=new))
+    last = writer.call("WRITE", "PATCH", "name", 2, b"\xbc", "PATCH", "account:7", 26, b"\xbc")
+    assert changes_through(plain, cursor, last) == [
+        [b"patch", b"name", 1, "ö".encode()], [b"patchfields", b"account:7", [b"notes", [1, "ö".encode()]]],
+        [b"patch", b"name", 2, [0xbc]], [b"patchfields", b"account:7", [b"notes", [2, [0xbc]]]]]
+
+
+def test_no_layout_that_was_dropped_stops_a_feed(writer, plain):
+    """K2186. Earlier releases took a pattern that is not UTF-8, so this may be refused."""
+    cursor = writer.call("CHANGES", "NOW")[0]
+    writer.pipeline([("LAYOUT", b"caf\xe9:?", "INT"), ("LAYOUT", "DROP", b"caf\xe9:?")])
+    writer.declare("old INT")
+    writer.pipeline([("PUTINT", "old", 100), ("REMOVE", "old"), ("LAYOUT", "DROP", "old")])
+    last = writer.call("PUTINT", "limit:7", 0)
+    plain.call("READAFTER", last, "limit:7")
+    changes = changes_through(plain, cursor, last, "PREFIX", "limit:", "PREFIX", "old", "IMPORTS")
+    assert [change for change in changes if change[1] != b"tidecast:layouts"] == [
+        [b"put", b"old", [*int64(100)]], [b"remove", b"old"], [b"putfields", b"limit:7", [b"value", 0]]]
+
+
+def test_names_count_towards_the_size_of_a_feeds_reply(writer, plain):
+    """K2145. The thread that encodes it serves no writer meanwhile."""
+    fields = [f"field_{number}_{'x' * 50}" for number in range(256)]
+    writer.declare("wide:? " + " ".join(f"{name} TEXT 1" for name in fields))
+    pairs = [word for name in fields for word in (name.encode(), b"a")]
+    cursor = writer.call("CHANGES", "NOW")[0]
+    last = writer.pipeline(("PUTFIELDS", f"wide:{key}", 256, *pairs) for key in range(200))[-1]
+    changes_through(writer, cursor, last)
+    writes = eventually(lambda: plain.call("CHANGES", cursor, "WAIT", 1000)[2])
+    assert len(writes) * sum(map(len, pairs)) < 512 * 1024
+    for prefix in ((), ("PREFIX", "wide:")):
+        assert changes_through(plain, cursor, last, *prefix) == [
+            [b"putfields", b"wide:%d" % key, pairs] for key in range(200)]
 
 
 def test_a_write_from_before_a_layout_is_not_decoded_by_it(writer, plain):

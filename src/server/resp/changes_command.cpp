@@ -82,14 +82,20 @@ void spread_change(const Change& change, Encoder& out) {
   if (change.kind != Change::Kind::remove) out.bulk(change.bytes);
 }
 
-// Returns the most that names add to the reply.
-std::size_t check_plain(Bytes packed, const layouts::Layouts& known) {
-  std::size_t overhead = 0;
-  while (const auto write = take<PackedWrite>(packed)) {
-    for (std::size_t left = write->changes; left > 0; --left)
-      overhead += plain::check(known, write->sequence.value, take_change(packed));
+struct Fit {
+  std::size_t packed = 0, encoded = 0;  // The second is at most.
+};
+
+// The first writes, up to the one that brings their size with names to `room`.
+Fit fit_with_names(Bytes packed, const layouts::Layouts& known, std::size_t room) {
+  Fit fit;
+  for (Bytes rest = packed; !rest.empty() && fit.encoded < room; fit.packed = packed.size() - rest.size()) {
+    const PackedWrite write = take<PackedWrite>(rest).value();
+    fit.encoded += 4 * Encoder::kMostFraming;
+    for (std::size_t left = write.changes; left > 0; --left)
+      fit.encoded += plain::NamedChange(known, write.sequence.value, take_change(rest)).encoded_size();
   }
-  return overhead;
+  return fit;
 }
 
 Sequence last_of(Bytes packed) {
@@ -114,8 +120,8 @@ void spread(Bytes packed, const layouts::Layouts* known, Encoder& out) {
     out.array(write->changes);
     for (std::size_t left = write->changes; left > 0; --left) {
       const Change change = take_change(packed);
-      if (!known || !plain::encode_named(*known, write->sequence.value, change, out))
-        spread_change(change, out);
+      known ? plain::NamedChange(*known, write->sequence.value, change).encode(out)
+            : spread_change(change, out);
     }
   }
 }
@@ -211,10 +217,19 @@ Wait Session::changes(Words words) {
   }
   try {
     if (raw_reader_) context_.services.backend.raw_readers().expect_fit(*raw_reader_);
-    if (gives_names) size += check_plain(writes, context_.names.layouts());
   } catch (const Error&) {
     consumer_.reset();  // So that no NEXT skips these writes.
     throw;
+  }
+  if (gives_names) {
+    // Names can make a write eighty times as large, and this thread's writers wait while it is encoded.
+    const Fit fit = fit_with_names(writes, context_.names.layouts(), room_for_changes() * kSpreading);
+    if (fit.packed < std::min(writes.size(), room_for_changes_)) {
+      room_for_changes_ = fit.packed;
+      return Wait::progress;
+    }
+    size =
+        fit.encoded + fit_with_names(writes.subspan(fit.packed), context_.names.layouts(), SIZE_MAX).encoded;
   }
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
 

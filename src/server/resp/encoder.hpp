@@ -25,9 +25,18 @@ class Encoder {
   void bulk(std::string_view bytes) {
     queue_.commit(put_resp_bulk(queue_.reserve(kMostFraming + bytes.size()), bytes));
   }
+  // An array of integers from 0 to 255.
+  void byte_values(std::string_view bytes) {
+    array(bytes.size());
+    char* at = queue_.reserve(kMostPerByteValue * bytes.size() + kMostFraming);
+    for (const char byte : bytes)
+      at = put_resp_header(at, ':', std::uint64_t{static_cast<std::uint8_t>(byte)});
+    queue_.commit(at);
+  }
 
   // The most that any value adds to its contents.
   static constexpr std::size_t kMostFraming = kMostRespFraming;
+  static constexpr std::size_t kMostPerByteValue = 6;
 
  private:
   void header(char type, std::integral auto number) {

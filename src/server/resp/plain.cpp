@@ -12,8 +12,12 @@ namespace {
 constexpr std::int64_t kMostExact = kMaxInteger - '0';
 
 // Every integer that a field can hold has a byte 0 or 255, so none is text.
+bool is_text(std::string_view bytes) {
+  return bytes.find('\0') == std::string_view::npos && simdjson::validate_utf8(bytes);
+}
+
 void check_text(std::string_view key, std::string_view bytes) {
-  if (bytes.find('\0') != std::string_view::npos || !simdjson::validate_utf8(bytes))
+  if (!is_text(bytes))
     refuse_bytes(fmt::format("{} has no layout, and holds something other than text", quote(key)));
 }
 
@@ -36,25 +40,59 @@ std::size_t overhead_of(const layouts::Layout* layout) {
   return size;
 }
 
-void encode_field(const FieldValue& field, Encoder& out) {
+// Takes an Encoder's place, and adds up the most that it would append.
+struct Measure {
+  void array(std::size_t /*elements*/) { size += Encoder::kMostFraming; }
+  void map(std::size_t /*pairs*/) { size += Encoder::kMostFraming; }
+  void integer(std::int64_t /*number*/) { size += Encoder::kMostFraming; }
+  void big_number(std::int64_t /*number*/) { size += 2 * Encoder::kMostFraming; }
+  void nil() { size += Encoder::kMostFraming; }
+  void bulk(std::string_view bytes) { size += Encoder::kMostFraming + bytes.size(); }
+  void byte_values(std::string_view bytes) {
+    size += Encoder::kMostFraming + Encoder::kMostPerByteValue * bytes.size();
+  }
+
+  std::size_t size = 0;
+};
+
+void put_integer(std::int64_t number, auto& out) {
+  std::clamp(number, -kMostExact, kMostExact) == number ? out.integer(number) : out.big_number(number);
+}
+
+void put_string(std::string_view bytes, bool is_safe, auto& out) {
+  is_safe ? out.bulk(bytes) : out.byte_values(bytes);
+}
+
+void encode_field(const FieldValue& field, auto& out) {
   out.bulk(field.name);
   switch (field.type) {
     case FieldValue::Type::missing: return out.nil();
-    case FieldValue::Type::integer: return encode_integer(field.number, out);
+    case FieldValue::Type::integer: return put_integer(field.number, out);
     case FieldValue::Type::part:
       out.array(2);
       out.integer(field.number);
       [[fallthrough]];
     case FieldValue::Type::text:
-    case FieldValue::Type::bytes: return out.bulk(field.data);
+    case FieldValue::Type::bytes: return put_string(field.data, simdjson::validate_utf8(field.data), out);
   }
 }
 
 bool is_whole(const Range& range) { return range.offset == 0 && range.size == Range().size; }
 
-Record fields_set_by(const layouts::Layouts& known, std::uint64_t write, const Change& change) {
-  if (change.kind == Change::Kind::remove) return {};
-  return layouts::record_of(known, write, change);
+// The places of the fields that it sets. It takes no time for the others.
+std::pair<std::size_t, std::size_t> places_set_by(const Change& change, const layouts::Layout& layout) {
+  const std::span<const layouts::Field> fields = layout.fields();
+  const auto count = [&](auto holds) -> std::size_t {
+    return std::ranges::partition_point(fields, holds) - fields.begin();
+  };
+  if (change.kind == Change::Kind::put)
+    return {0, count([&](const layouts::Field& field) { return field.least_end() <= change.bytes.size(); })};
+  if (change.bytes.empty()) return {};
+  return {
+      count([&](const layouts::Field& field) {
+        return std::size_t{field.offset} + field.size <= change.offset;
+      }),
+      count([&](const layouts::Field& field) { return field.offset < change.offset + change.bytes.size(); })};
 }
 
 }  // namespace
@@ -70,9 +108,7 @@ void check_key(std::string_view key) {
   if (!simdjson::validate_utf8(key)) refuse_bytes(fmt::format("the key {} is not UTF-8", quote(key)));
 }
 
-void encode_integer(std::int64_t number, Encoder& out) {
-  number >= -kMostExact&& number <= kMostExact ? out.integer(number) : out.big_number(number);
-}
+void encode_integer(std::int64_t number, Encoder& out) { put_integer(number, out); }
 
 std::size_t Values::overhead(std::string_view key) const {
   return overhead_of(layouts::active_at(layouts_, key, number_));
@@ -104,34 +140,42 @@ void Values::encode(const Range& range, Value value, Encoder& out) const {
   for (std::size_t place = 0; place < record.size(); ++place) encode_field(record.at(place), out);
 }
 
-std::size_t check(const layouts::Layouts& known, std::uint64_t write, const Change& change) {
-  check_key(change.key);
-  const Record record = fields_set_by(known, write, change);
-  if (record.has_layout()) {
-    check_record(change.key, record);
-    return overhead_of(known.of_key(change.key));
+NamedChange::NamedChange(const layouts::Layouts& known, std::uint64_t write, const Change& change)
+    : layouts_(known),
+      change_(change),
+      layout_(change.kind == Change::Kind::remove ? nullptr
+                                                  : layouts::active_at(known, change.key, write - 1)) {}
+
+void NamedChange::put(auto& out) const {
+  const bool is_patch = change_.kind == Change::Kind::patch;
+  const auto begin = [&](std::size_t elements, std::string_view kind) {
+    out.array(elements);
+    out.bulk(kind);
+    put_string(change_.key, simdjson::validate_utf8(change_.key), out);
+  };
+  if (change_.kind == Change::Kind::remove) return begin(2, "remove");
+  if (layout_) {
+    begin(3, is_patch ? "patchfields" : "putfields");
+    const Record record =
+        is_patch ? Record::of_patch(layout_, change_.offset, change_.bytes) : Record(layout_, change_.bytes);
+    const auto [first, end] = places_set_by(change_, *layout_);
+    out.map(end - first);
+    for (std::size_t place = first; place < end; ++place) encode_field(record.at(place), out);
+    return;
   }
-  // It may hold one byte of an integer, which can pass for text.
-  if (change.kind == Change::Kind::patch && !change.bytes.empty() && known.of_key(change.key))
-    refuse_bytes(fmt::format("write {} is older than the layout of {}, so it has only bytes", write,
-                             quote(change.key)));
-  check_text(change.key, change.bytes);
-  return 0;
+  is_patch ? begin(4, "patch") : begin(3, "put");
+  if (is_patch) out.integer(change_.offset);
+  // A patch from before the key's layout may hold one byte of an integer, which can pass for text.
+  const bool may_cut_integer = is_patch && !change_.bytes.empty() && layouts_.of_key(change_.key);
+  put_string(change_.bytes, !may_cut_integer && is_text(change_.bytes), out);
 }
 
-bool encode_named(const layouts::Layouts& known, std::uint64_t write, const Change& change, Encoder& out) {
-  const Record record = fields_set_by(known, write, change);
-  if (!record.has_layout()) return false;
-  std::size_t set = 0;
-  for (std::size_t place = 0; place < record.size(); ++place) set += record.at(place) ? 1 : 0;
-  out.array(3);
-  out.bulk(change.kind == Change::Kind::put ? "putfields" : "patchfields");
-  out.bulk(change.key);
-  out.map(set);
-  for (std::size_t place = 0; place < record.size(); ++place) {
-    if (const FieldValue field = record.at(place)) encode_field(field, out);
-  }
-  return true;
+std::size_t NamedChange::encoded_size() const {
+  Measure measure;
+  put(measure);
+  return measure.size;
 }
+
+void NamedChange::encode(Encoder& out) const { put(out); }
 
 }  // namespace tidecast::resp::plain

@@ -1,8 +1,8 @@
 // What a connection that has not asked for stored bytes is shown: names, integers and text. Its library may
 // decode every string, which turns the bytes of 250 into those of 12435439.
 //
-// An error must be the whole reply, so everything is checked before anything is encoded. Each check throws an
-// Error for the client.
+// An error must be the whole reply, so a read's values are checked before any is encoded. Each check throws
+// an Error for the client.
 #pragma once
 
 #include "layouts/field_reader.hpp"
@@ -34,9 +34,22 @@ class Values {
   std::uint64_t number_;
 };
 
-// The same for a change in the write with that number. The check returns the overhead.
-std::size_t check(const layouts::Layouts& known, std::uint64_t write, const Change& change);
-// False, having done nothing, unless it sets named fields.
-bool encode_named(const layouts::Layouts& known, std::uint64_t write, const Change& change, Encoder& out);
+// A change in the write with that number. A feed cannot pass a write by, so none is refused: what is not text
+// comes as an array of its bytes' values.
+class NamedChange {
+ public:
+  NamedChange(const layouts::Layouts& known, std::uint64_t write, const Change& change);
+
+  // At most.
+  std::size_t encoded_size() const;
+  void encode(Encoder& out) const;
+
+ private:
+  void put(auto& out) const;
+
+  const layouts::Layouts& layouts_;
+  const Change change_;
+  const layouts::Layout* layout_;  // Null unless it sets named fields.
+};
 
 }  // namespace tidecast::resp::plain

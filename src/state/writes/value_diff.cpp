@@ -17,6 +17,17 @@ std::uint32_t differences(Bytes left, Bytes right, std::size_t offset) {
   return ~static_cast<std::uint32_t>(_mm256_movemask_epi8(equal)) >> (offset - start);
 }
 
+// That byte alone, unless it is part of a longer character of UTF-8.
+Span character_over(std::uint32_t byte, Bytes value, Span within) {
+  constexpr std::uint32_t kLongest = 4;
+  const auto continues = [&](std::uint32_t at) { return (value[at] & std::byte{0xc0}) == std::byte{0x80}; };
+  std::uint32_t from = byte, end = byte + 1;
+  while (end - from < kLongest && from > within.offset && continues(from)) --from;
+  while (end - from < kLongest && end < within.offset + within.size && continues(end)) ++end;
+  const std::uint32_t length = std::countl_one(std::to_integer<std::uint8_t>(value[from]));
+  return length == end - from ? Span{from, length} : Span{byte, 1};
+}
+
 }  // namespace
 
 bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value, std::vector<Span>& spans) {
@@ -44,11 +55,13 @@ bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value, 
   return true;
 }
 
-bool widen_to_fields(const layouts::Layout& layout, std::size_t size, std::vector<Span>& spans) {
+bool widen_spans(const layouts::Layout* layout, Bytes value, std::vector<Span>& spans) {
+  const std::uint32_t size = value.size();
   const auto unit_over = [&](std::uint32_t byte) -> Span {
-    const layouts::Field* const field = layout.field_over(byte);
-    if (!field || field->type == layouts::Type::bytes) return {byte, 1};
-    return {field->offset, std::min<std::uint32_t>(field->size, size - field->offset)};
+    const layouts::Field* const field = layout ? layout->field_over(byte) : nullptr;
+    const Span whole =
+        field ? Span{field->offset, std::min(field->size, size - field->offset)} : Span{0, size};
+    return field && field->type != layouts::Type::bytes ? whole : character_over(byte, value, whole);
   };
   if (spans.front().size == 0) return true;
   std::size_t kept = 0, cost = 0;

@@ -30,8 +30,8 @@ constexpr bool may_be_spans(std::size_t old_size, std::size_t new_size) {
 [[nodiscard]] bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value,
                                       std::vector<Span>& spans);
 
-// Makes those spans of a record cover its integers and text whole, since a feed could not name part of one.
-// False if they then cost more than the record.
-[[nodiscard]] bool widen_to_fields(const layouts::Layout& layout, std::size_t size, std::vector<Span>& spans);
+// Makes those spans of the new value cover its characters whole, and with a layout its integers and text,
+// since a feed could not name part of one. False if they then cost more than the value.
+[[nodiscard]] bool widen_spans(const layouts::Layout* layout, Bytes value, std::vector<Span>& spans);
 
 }  // namespace tidecast::writes

@@ -58,7 +58,8 @@ const written = await primary.call(await write(primary, "PUTINT", "n", "250", "P
 assert.deepEqual(await read(written, "a", "n"), [written, "19999", 250]);
 await assert.rejects(read(written, "a", "blob"), /\+bytes/);
 await assert.rejects(replica.multi([["READ", "a"], ["READRANGE", "n", "0", "8"]]), /\+bytes/);
-await assert.rejects(primary.call(["CHANGES", cursor, "PREFIX", "blob", "WAIT", "30000"]), /\+bytes/);
+const [, , [[, , changes]]] = await primary.call(["CHANGES", cursor, "PREFIX", "blob", "WAIT", "30000"]);
+assert.deepEqual(changes, [["put", "blob", [250]]]);
 await assert.rejects(primary.call(["CHANGES", "NEXT"]));
 assert.deepEqual(await replica.call(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
 
