@@ -22,6 +22,7 @@ inline tidecast_bytes to_c(const std::optional<std::string_view>& value) {
 // Those of one result.
 class Records {
  public:
+  bool empty() const { return records_.empty(); }
   void clear() {
     records_.clear();
     fields_.clear();

@@ -186,7 +186,12 @@ struct Results {
     return kept.data();
   }
 
-  auto results() { return std::array{&reading, &outcome}; }
+  // The names and bytes of records lie in what the C++ library keeps.
+  void leave_to(client::Remains& remains) {
+    remains.keep(reading);
+    remains.keep(outcome);
+    if (!records.empty()) remains.keep(std::make_shared<Records>(std::move(records)));
+  }
 
   std::vector<Range> ranges{};
   std::vector<Field> fields{};

@@ -90,7 +90,8 @@ class Client : public ReadForms<Client> {
   SequenceNumber adopt(std::string_view pattern, std::string_view fields);
   // Only while no key matches.
   SequenceNumber drop_layout(std::string_view pattern);
-  // The active layouts, each as its pattern and fields. Throws Unavailable if the read is refused.
+  // The active layouts, each as its pattern and fields. It is a read, which throws Discarded in place of that
+  // one refusal, and Unavailable for any other.
   std::vector<std::string> layouts();
 
   // submit(), then next(). Throws std::logic_error if other writes are pending.
@@ -129,7 +130,7 @@ class Client : public ReadForms<Client> {
   [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   // The same for chosen bytes of each value.
   [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
-  // As in Reader. The fields and records of a thread end with it.
+  // As in Reader.
   [[nodiscard]] FieldReading read_fields_after(SequenceNumber sequence, Fields fields);
   [[nodiscard]] RecordReading read_records_after(SequenceNumber sequence, Keys keys);
   using ReadForms::read_after;
@@ -140,7 +141,7 @@ class Client : public ReadForms<Client> {
   // Makes many reads in one round trip, and returns one Reading for each. Each has its own number, which is
   // no lower than sequence() was, or its own refusal: "forbidden" if the login may not read it. Those that a
   // node does not serve go on to the next. Throws std::length_error beyond kMostBatchQueries, or 256 MiB of
-  // values. The results of a thread end with it.
+  // values. Unlike the others, these results end with their thread.
   [[nodiscard]] std::span<const Reading> read_batch(std::span<const Query> queries);
   [[nodiscard]] std::span<const FieldReading> read_fields_batch(std::span<const FieldQuery> queries);
 

@@ -12,7 +12,7 @@ namespace tidecast {
 // `fallback_timeout` has passed, and then has its own node's refusal. Any other refusal is final.
 //
 // No reading has a number below one that an earlier call returned in that book. If such a number was
-// discarded, one read that falls back is refused for that.
+// discarded, one read is refused for that.
 class FallbackReader : public ReadForms<FallbackReader> {
  public:
   // It uses the options' servers, login and times. A thread of its own keeps a few connections ready, and
@@ -23,8 +23,8 @@ class FallbackReader : public ReadForms<FallbackReader> {
   FallbackReader& operator=(FallbackReader&&) noexcept;
   ~FallbackReader();
 
-  // One more, for another thread, which may call this at any time. The two share their connections, and the
-  // numbers that they have returned.
+  // One more, for another thread, which may call this at any time. It never waits. The two share their
+  // connections, and the numbers that they have returned.
   FallbackReader session() const;
 
   [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);

@@ -75,7 +75,8 @@ struct Event {
 // results last as those of a Client do.
 //
 // Beyond its staleness bound, a read is refused as stale. A key outside its prefixes is refused as invalid,
-// for the reason "not_mirrored".
+// for the reason "not_mirrored". A reading's `age_us` is how long before it began the mirror was last known
+// to have all that its node served.
 class Mirror : public ReadForms<Mirror> {
  public:
   Mirror(Mirror&&) noexcept;
@@ -131,7 +132,8 @@ class ChangeFeed {
       std::chrono::microseconds timeout = std::chrono::microseconds::max());
 
   // The fields that a change of the last write sets. Its key has no layout if the write is older than that.
-  // The first call asks a node for the layouts, and may throw Unavailable. Valid as long as the write.
+  // The first call asks a node for the layouts, and may throw Unavailable, or FeedBroken if the write is
+  // lost. Valid as long as the write.
   [[nodiscard]] Record record(const Change& change);
 
   // For going on after all that next() has given. It also moves while next() gives nothing.

@@ -160,6 +160,10 @@ class Reader : public ReadForms<Reader> {
   Reader& operator=(Reader&&) noexcept;
   ~Reader();
 
+  // One more, with the default settings, for another thread, which may call this at any time. It needs
+  // neither the table's file nor its node.
+  Reader session() const;
+
   // State no older than `sequence`.
   [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   // The same, but it copies only the bytes asked for. A key may have several ranges.

@@ -74,7 +74,7 @@ typedef struct {
   tidecast_bytes data;
 } tidecast_value;
 
-/* A key with no layout has no fields. Records end with the thread that read them. */
+/* A key with no layout has no fields. */
 typedef struct {
   const tidecast_value* fields;
   size_t count;
@@ -99,7 +99,7 @@ typedef struct {
   tidecast_bytes next;            /* Of a find: `from` for the next page. Empty after the last. */
   const tidecast_record* records; /* One for each key. From a read of fields: one, which has those. */
   size_t record_count;
-  uint64_t age_us; /* How long before the read its node last heard the primary. */
+  uint64_t age_us; /* As Reading::age_us. */
 } tidecast_reading;
 
 /* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that

@@ -60,6 +60,15 @@ def test_c_results_outlive_their_threads(lab, tmp_path):
     assert result.stdout == keys.upper() + "\n"
 
 
+def test_so_do_their_records(lab, tmp_path):
+    lab.client().declare("r:? limit INT owner TEXT 8")
+    lab.converge(lab.client().pipeline(("PUTFIELDS", f"r:{at}", 2, "limit", at, "owner", f"desk{at}")
+                                       for at in range(32))[-1])
+    spoiling = {**WITH_LIBRARY, "GLIBC_TUNABLES": "glibc.malloc.perturb=1:glibc.malloc.tcache_count=0"}
+    result = run(*build_c(tmp_path, "ended_records"), lab.address(5), env=spoiling)
+    assert result.stdout.splitlines() == [f"limit={at} owner=desk{at}" for at in range(32)]
+
+
 @pytest.mark.parametrize("through, most", [("client", 250), ("session", 100), ("client", 10)])
 def test_an_ended_thread_leaves_little_memory_behind(lab, tmp_path, through, most):
     lab.converge(lab.client().call("PUT", "k", os.urandom(8192)))

@@ -54,9 +54,8 @@ def client(node):
 
 
 ODD = {
-    b"READAFTER": [b"*2\r\n:5\r\n:7", b"*2\r\n:5\r\n-ERR no", b"*2\r\n:5\r\n+OK", b"*2\r\n:5\r\n*0",
-                   b"*2\r\n:5\r\n$1\r\nvalue", b"*2\r\n:%d\r\n$-1" % 2**53, b"*1\r\n" * 5000 + b":1",
-                   b"*99999999999", b"$99999999999", b":" + b"9" * 5000],
+    b"READAFTER": [b"*2\r\n:5\r\n:7", b"*2\r\n:5\r\n-ERR no", b"*2\r\n:5\r\n+OK",
+                   b"*2\r\n:%d\r\n$-1" % 2**53, b":" + b"9" * 5000],
     b"LIST": [b"*2\r\n:5\r\n$-1", b"*3\r\n:5\r\n:0\r\n$-1", b"*4\r\n:5\r\n:0\r\n:7\r\n:250"],
     b"WRITE": [b"-", b"-GUARD", b"-GUARD x limit", b"-GUARD 0 limit", b"-GUARD 1", b":%d" % 2**53],
     b"CLAIM": [b"-FENCED", b"-FENCED x unknown", b"-FENCED 1", b"-OUTDATED"],
@@ -74,6 +73,16 @@ def test_an_odd_reply_is_an_error_and_leaves_the_client_sound(node, client, verb
     node.replies[verb] = USUAL[verb]
     assert (client.next().sequence if client.pending else client.write(Write())) == 5
     assert client.read("k") == (5, [b"v"])
+
+
+@pytest.mark.parametrize("reply", [b"*2\r\n:5\r\n*0", b"*2\r\n:5\r\n$1\r\nvalue", b"*1\r\n" * 5000 + b":1",
+                                   b"*99999999999", b"$99999999999"], ids=lambda value: repr(value[:30]))
+def test_broken_framing_from_a_node_is_a_lost_connection(node, client, reply):
+    node.replies[b"READAFTER"] = reply
+    with pytest.raises(Refused, match="unreachable"):
+        client.read("k")
+    node.replies[b"READAFTER"] = USUAL[b"READAFTER"]
+    assert client.write(Write()) == 5 and client.read("k") == (5, [b"v"])
 
 
 def test_a_dropped_write_is_a_failed_guard(node, client):

@@ -77,6 +77,17 @@ def test_no_thread_goes_back_to_its_own_nodes_older_state(lab):
             assert set(pool.map(lambda _: outcome(reader), range(3))) == {value}
 
 
+def test_threads_that_share_a_reader_need_no_table_file(lab):
+    lab.converge(lab.client().call("PUT", "k", "v"))
+    reader, plain = open_reader(lab, 6), Reader(table := lab.node(5)["table"])
+    eventually(lambda: not reader.trouble)
+    stall(lab, "kill")
+    os.unlink(table)
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(outcome, [reader] * 400)) == {"v"}
+        assert "unreachable" not in set(pool.map(outcome, [plain] * 400))
+
+
 def test_it_takes_no_older_state_from_another_node(start_lab):
     lab = start_lab(6, settings={"timers.staleness": "20s"})  # So node 6 goes on serving what it has.
     lab.converge(lab.client().call("PUT", "k", "old"))

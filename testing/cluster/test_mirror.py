@@ -14,6 +14,7 @@ import pytest
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, Cluster
 from harness import eventually, run
 from load import Load, count_of
+from relay import Relay
 from test_archive_gaps import outrun
 from test_bindings import ROOT, WITH_LIBRARY, build_c, build_java
 from test_bulk import MARKER
@@ -47,6 +48,22 @@ def test_a_binding_waits_follows_and_mirrors(lab, tmp_path, build):
     result = run(*build(tmp_path), lab.address(5), lab.node(6)["table"], tmp_path / "saved", env=WITH_LIBRARY)
     assert result.stdout.splitlines() == [
         "k:1 abc", "aBc", "1 1 k:1 B", "0 0 k:2 new", "abc aBc", "null new", "bad_file", "Bc 2"]
+
+
+def test_a_mirror_and_a_feed_outlive_a_reply_with_broken_framing(lab):
+    def break_framing(link, data):
+        if link not in sound or b"*3\r\n" not in data:
+            return data
+        sound.remove(link)
+        return data.replace(b"*3\r\n", b"*3\r\x0b", 1)
+
+    with Relay(lab.node(5)["port"]) as relay, Client([relay.address], timeout=60) as client:
+        with client.mirror("k") as mirror, client.changes("k") as feed:
+            sound, relay.on_reply = set(relay.links), break_framing
+            for value in map(str.encode, "abc"):
+                number = lab.client().call("PUT", "k", value)
+                assert feed.next(60).sequence == number
+                eventually(lambda: attempt(mirror.read, "k") == [value], 20)
 
 
 def test_a_waiting_reader_sees_a_halt_and_the_loss_of_its_node(lab):

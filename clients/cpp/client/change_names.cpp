@@ -40,6 +40,11 @@ void ChangeNames::fetch() {
     return std::span(&last, 1);
   };
   for (const Instant deadline = Clock::now() + origin_.timeout; !fields_.refresh(write_, read);) {
+    if (is_lost_number(last)) {
+      throw tidecast::FeedBroken(
+          last.refusal == Refusal::discarded ? "discarded" : "gone",
+          fmt::format("no node can give the layouts of write {}: {}", write_.text(), last.reason));
+    }
     if (Clock::now() >= deadline)
       throw Unavailable(fmt::format("no node gives the layouts: {}", last.reason));
     Interruptible::check();

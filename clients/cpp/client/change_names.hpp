@@ -15,7 +15,7 @@ class ChangeNames {
 
   // Call it with each write. Returns that without Tidecast's own keys, unless the prefixes cover them.
   Event<Change> take(const Event<Change>& write);
-  // For a change of that write. Throws Unavailable.
+  // For a change of that write. Throws Unavailable, or FeedBroken if the write is lost.
   Record record(const Change& change);
 
  private:

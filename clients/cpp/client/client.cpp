@@ -12,6 +12,7 @@
 #include "client/read_rounds.hpp"
 #include "client/remote_waits.hpp"
 #include "client/replicas.hpp"
+#include "client/thread_fields.hpp"
 #include "client/write_stream.hpp"
 #include "layouts/field_reader.hpp"
 
@@ -62,13 +63,17 @@ struct Batches {
 };
 
 struct Caller {
-  auto results() { return std::array{&scratch.values, &scratch.found_keys, &scratch.reason}; }
+  void leave_to(client::Remains& remains) {
+    for (auto* block : {&scratch.values, &scratch.found_keys, &scratch.reason, &aside.reason})
+      remains.keep(*block);
+    fields.leave_to(remains);
+  }
 
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
   std::vector<std::uint64_t> carried;  // By its read in progress.
   client::Replicas::Scratch scratch;
   client::Replicas::Scratch aside;  // For reading the layouts, which must leave the last result intact.
-  layouts::FieldReader fields;
+  client::ThreadFields fields;
   Reading last;
   std::vector<Range> whole_values;
   std::unique_ptr<Batches> batches;
@@ -200,6 +205,9 @@ std::vector<std::string> Client::layouts() {
   const Range whole{layouts::kLayoutsKey};
   const Query query{{&whole, 1}};
   const Reading reading = state_->ranges<&Caller::aside>()({&query, 1}).front();
+  // This has used up the one refusal that the program gets for that number.
+  if (client::is_lost_number(reading))
+    throw Discarded(fmt::format("a write that this client has shown may be lost: {}", reading.reason));
   if (!reading) throw Unavailable(fmt::format("no node gives the layouts: {}", reading.reason));
   const auto known = layouts::decode(reading.values.front());
   std::vector<std::string> declarations;
@@ -264,11 +272,11 @@ Reading Client::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
 }
 
 FieldReading Client::read_fields_after(SequenceNumber sequence, Fields fields) {
-  return state_->callers.mine().fields.read_fields(sequence, fields, state_->ranges<&Caller::scratch>());
+  return state_->callers.mine().fields->read_fields(sequence, fields, state_->ranges<&Caller::scratch>());
 }
 
 RecordReading Client::read_records_after(SequenceNumber sequence, Keys keys) {
-  return state_->callers.mine().fields.read_records(sequence, keys, state_->ranges<&Caller::scratch>());
+  return state_->callers.mine().fields->read_records(sequence, keys, state_->ranges<&Caller::scratch>());
 }
 
 std::span<const Reading> Client::read_batch(std::span<const Query> queries) {
@@ -283,7 +291,7 @@ std::span<const FieldReading> Client::read_fields_batch(std::span<const FieldQue
 
 RecordPage Client::find_records(std::string_view pattern, Keys parts, std::string_view cursor,
                                 SequenceNumber after) {
-  return state_->callers.mine().fields.find_records(
+  return state_->callers.mine().fields->find_records(
       cursor, [&](std::string_view from) { return find(pattern, parts, from, after); },
       state_->ranges<&Caller::aside>());
 }

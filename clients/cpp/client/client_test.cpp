@@ -172,7 +172,10 @@ TEST(Client, SendsItsWritesAgainAfterAReplyThatNoNodeGives) {
     Client client(options({confused.server(), node.server()}));
     client.submit(Write());
     client.submit(Write());
-    EXPECT_THROW((void)client.next(), Error);
+    // Broken framing is only a lost connection.
+    if (*odd == '+') {
+      EXPECT_THROW((void)client.next(), Error);
+    }
     EXPECT_EQ(client.next().status, Status::guard_failed);
     EXPECT_EQ(client.next().sequence, 6);
   }

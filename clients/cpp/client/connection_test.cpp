@@ -9,19 +9,24 @@ namespace tidecast::client {
 namespace {
 
 // What a read gives, if its node's reply goes through `change`.
-std::string read_through(const std::function<void(std::string&)>& change) {
+std::string read_through(const std::function<void(std::string&)>& change, int sound_replies_before = 0) {
   const Fd listener = listen_on(Address::parse("127.0.0.1:0"));
   Connection connection(local_address(listener.get()).to_string(), {});
   const Fd node(accept(listener.get(), nullptr, nullptr));
-  connection.queue({"READ", "limit"});
+  for (int reads = 0; reads <= sound_replies_before; ++reads) connection.queue({"READ", "limit"});
   connection.send();
-  std::string request(4 + RequestSum::kFramedBytes, 0), reply = "*2\r\n:17\r\n$4\r\n1024\r\n";
+  std::string request(4 + RequestSum::kFramedBytes, 0);
   recv(node.get(), request.data(), request.size(), MSG_WAITALL);
-  std::array<char, kReplySumBytes> sum;
-  reply.append(sum.data(), put_reply_sum(sum.data(), message_crc(reply), RequestSum::of(request)->tag));
-  change(reply);
-  send(node.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+  for (int reads = 0; reads <= sound_replies_before; ++reads) {
+    std::string reply = "*2\r\n:17\r\n$4\r\n1024\r\n";
+    std::array<char, kReplySumBytes> sum;
+    reply.append(sum.data(),
+                 put_reply_sum(sum.data(), message_crc(reply), RequestSum::of(request)->tag + reads));
+    if (reads == sound_replies_before) change(reply);
+    send(node.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+  }
   shutdown(node.get(), SHUT_WR);
+  for (int reads = 0; reads < sound_replies_before; ++reads) connection.receive();
   const Reply& got = connection.receive();
   return got.items.empty() ? "" : std::string(got.items.back().value_or(""));
 }
@@ -29,11 +34,13 @@ std::string read_through(const std::function<void(std::string&)>& change) {
 TEST(Connection, TakesNoReplyWithAFlippedBit) {
   std::size_t size = 0;
   EXPECT_EQ(read_through([&](std::string& reply) { size = reply.size(); }), "1024");
+  EXPECT_EQ(read_through([](std::string&) {}, 1), "1024");
   for (std::size_t bit = 0; bit < 8 * size; ++bit) {
     const auto flip = [&](std::string& reply) {
       reply[bit / 8] = static_cast<char>(reply[bit / 8] ^ 1 << bit % 8);
     };
     EXPECT_THROW(read_through(flip), Error) << bit;
+    EXPECT_THROW(read_through(flip, 1), ConnectionLost) << bit;
   }
 }
 

@@ -14,6 +14,8 @@ using client::is_lag;
 using std::chrono::microseconds;
 
 constexpr Reading kBehind{.refusal = Refusal::behind, .reason = "behind"};
+constexpr Reading kDiscarded{.refusal = Refusal::discarded, .reason = "discarded"};
+constexpr Reading kTooOld{.refusal = Refusal::invalid, .reason = "too_old"};
 
 // Whether another node's answer is the read's. Its login and its patterns are not those of the table.
 bool is_final(const Reading& other) {
@@ -71,8 +73,8 @@ class Gathered {
 }  // namespace
 
 struct FallbackReader::State {
-  explicit State(std::shared_ptr<Shared> with)
-      : shared(std::move(with)), own(Reader::open(shared->table)), again(Reader::open(shared->table)) {
+  State(std::shared_ptr<Shared> with, Reader reader)
+      : shared(std::move(with)), own(std::move(reader)), again(own.session()) {
     own.set_patience(0us);
     again.set_patience(0us);
     set_max_age(shared->options.max_age);
@@ -88,16 +90,37 @@ struct FallbackReader::State {
   void begin_call() {
     deadline = Clock::now() + timeout();
     least = floor->number.load(std::memory_order_acquire);
+    loss = nullptr;
   }
 
-  // What the reader's own node has said, unless that would go back.
+  // What the reader's own node has said, unless that would go back. If it is served, the floor has it.
   template <class Result>
   Result judge(const Result& reading) {
     if (reading && reading.sequence.book != floor->book) [[unlikely]] {
       floor = &shared->floors.of(reading.sequence.book);
       least = floor->number;
     }
-    return reading && reading.sequence.value < least ? Result{kBehind} : reading;
+    if (!reading) return reading;
+    if (loss) return Result{*loss};
+    if (reading.sequence.value < least) return Result{kBehind};
+    for (std::uint64_t doubted = 0; (doubted = floor->raise(reading.sequence, doubted)) != 0;) {
+      if (const Reading verdict = check(doubted); !verdict) return Result{verdict};
+    }
+    return reading;
+  }
+
+  // Asks its own node about a number that was returned, and leaves the other readers' results intact.
+  [[gnu::noinline]] Reading check(std::uint64_t number) {
+    if (!checker) checker.emplace(own.session()).set_patience(0us);
+    const Reading verdict = checker->read_after({number, floor->book}, Keys{});
+    if (client::is_lost_number(verdict)) on_lost(number, verdict);
+    return verdict;
+  }
+
+  // The program is told once, so the rest of this call is refused too: it may not see each of its queries.
+  void on_lost(std::uint64_t number, const Reading& refusal) {
+    floor->lost = number;
+    loss = refusal.refusal == Refusal::discarded ? &kDiscarded : &kTooOld;
   }
 
   // Nothing is nearer than the reader's own node, and it is seldom long behind.
@@ -121,10 +144,14 @@ struct FallbackReader::State {
     return true;
   }
 
-  bool takes(const Reading& other) const {
+  // The same for another node's answer. False if it is not the read's.
+  bool takes(const Reading& other) {
+    if (!other) return is_final(other);
     const std::uint64_t number = other.sequence.value;
-    const bool is_in_range = number >= least && number < detour.horizon();
-    return is_final(other) && (!other || (is_in_range && other.age_us <= max_age_us));
+    if (number < least || number >= detour.horizon() || other.age_us > max_age_us) return false;
+    const std::uint64_t doubted = floor->raise(number, carried.empty() ? 0 : carried.front());
+    least = std::max(least, doubted);  // Another session has returned that, so the next try carries it.
+    return doubted == 0;
   }
 
   // Tries the reader's own node and another by turns. Each function makes a try, and returns whether the read
@@ -149,12 +176,11 @@ struct FallbackReader::State {
     std::uint64_t highest = 0;
     for (const Reading& reading : readings) {
       const SequenceNumber number = reading.sequence;
-      if (!reading || number.book != floor->book || number.value < least) [[unlikely]]
+      if (!reading || number.book != floor->book || !client::vouches(number.value, least)) [[unlikely]]
         return mend(queries, readings);
       highest = std::max(highest, number.value);
     }
-    floor->raise(highest);
-    return readings;
+    return !loss && floor->raise(highest) == 0 ? readings : mend(queries, readings);
   }
 
   // It leaves `own` alone, since the keys may lie in that one's result before the last.
@@ -168,7 +194,6 @@ struct FallbackReader::State {
     SequenceNumber after;
     for (std::size_t at = 0; at < queries.size(); ++at) {
       const Reading& reading = result.readings[at] = judge(first[at]);
-      if (reading) floor->raise(reading.sequence);
       if (!is_lag(reading)) continue;
       is_behind |= reading.refusal == Refusal::behind;
       after = std::max(after, queries[at].after);
@@ -179,12 +204,9 @@ struct FallbackReader::State {
     const auto take = [&](std::span<const Reading> readings, auto settles) {
       std::size_t left = 0;
       for (std::size_t at = 0; at < open.size(); ++at) {
-        if (!settles(open[at], readings[at])) {
-          open[left] = open[at];
-          asked[left++] = asked[at];
-        } else if (const Reading& reading = result.readings[open[at]]) {
-          floor->raise(reading.sequence);
-        }
+        if (settles(open[at], readings[at])) continue;
+        open[left] = open[at];
+        asked[left++] = asked[at];
       }
       open.resize(left);
       asked.resize(left);
@@ -199,10 +221,13 @@ struct FallbackReader::State {
     };
     const auto try_other = [&] {
       const auto readings = detour.read_batch(batch_scratch, batch, carried, asked);
-      if (std::ranges::count(batch.lost_numbers(), least) > 0) floor->lost = least;
+      if (const auto lost = std::ranges::find_if(readings, client::is_lost_number);
+          lost != readings.end() && std::ranges::count(batch.lost_numbers(), least) > 0)
+        on_lost(least, *lost);
       return take(readings, [&](std::size_t at, const Reading& reading) {
-        if (takes(reading)) result.put(at, reading);
-        return takes(reading);
+        if (!loss && !takes(reading)) return false;
+        result.put(at, loss ? *loss : reading);
+        return true;
       });
     };
     if (!open.empty()) persist(is_behind, after, try_own, try_other);
@@ -216,12 +241,12 @@ struct FallbackReader::State {
     const auto try_own = [&] { return !is_lag(page = judge(ask_own())); };
     const auto try_other = [&] {
       const Page other = ask_other(client::RemoteReads::Least{after, carried});
-      if (client::is_lost_number(other) && page_scratch.refused == least) floor->lost = least;
-      if (takes(other)) page = other;
-      return takes(other);
+      if (client::is_lost_number(other) && page_scratch.refused == least) on_lost(least, other);
+      if (!takes(other)) return false;
+      page = other;
+      return true;
     };
     if (!try_own()) persist(page.refusal == Refusal::behind, after, try_own, try_other);
-    if (page) floor->raise(page.sequence);
     return page;
   }
 
@@ -243,6 +268,7 @@ struct FallbackReader::State {
 
   const std::shared_ptr<Shared> shared;
   Reader own, again;  // For a read's first try, and for the others.
+  std::optional<Reader> checker;
   layouts::FieldReader fields{layouts::FieldReader::Lifetime::two_reads};
   microseconds patience = 1ms;
   std::uint64_t max_age_us = UINT64_MAX;
@@ -251,6 +277,7 @@ struct FallbackReader::State {
   // Of the call in progress.
   Instant deadline;
   std::uint64_t least = 0;
+  const Reading* loss = nullptr;  // Its refusal, once it has found a returned number lost.
   std::vector<std::uint64_t> carried;
   std::vector<std::size_t> open;
   std::vector<Query> asked;  // Those queries.
@@ -280,14 +307,14 @@ FallbackReader FallbackReader::open(const std::filesystem::path& table, const Cl
   const auto shared = std::make_shared<Shared>(std::filesystem::absolute(table), options);
   for (auto* time : {&shared->options.silence, &shared->options.read_timeout})
     *time = std::clamp<std::chrono::milliseconds>(*time, 1ms, 1h);
-  FallbackReader reader(std::make_unique<State>(shared));
+  FallbackReader reader(std::make_unique<State>(shared, Reader::open(shared->table)));
   shared->neighbours = find_neighbours(*shared);
   shared->neighbours->await_start();
   return reader;
 }
 
 FallbackReader FallbackReader::session() const {
-  return FallbackReader(std::make_unique<State>(state_->shared));
+  return FallbackReader(std::make_unique<State>(state_->shared, state_->own.session()));
 }
 
 Reading FallbackReader::read_after(SequenceNumber sequence, Keys keys) {

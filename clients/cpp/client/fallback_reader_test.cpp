@@ -5,7 +5,9 @@
 
 #include <fstream>
 
+#include "base/discard_gap.hpp"
 #include "base/table_origin.hpp"
+#include "client/floors.hpp"
 #include "client/test_node.hpp"
 #include "table/test_table.hpp"
 
@@ -88,6 +90,64 @@ TEST_F(FallbackTest, ADiscardedNumberOfItsOwnRefusesOneReadAndStillBoundsTheNext
   EXPECT_TRUE(second.heard().empty());
   EXPECT_EQ(outcome(reader.read({"k"})), "after the cut");
   EXPECT_THAT(second.heard(), ElementsAre("READRANGEAFTER 0 k 0 4294967295"));
+}
+
+TEST_F(FallbackTest, ItsOwnNodeRefusesOneCallOfAnySessionForADiscardedNumber) {
+  Neighbour other(6, {});
+  FallbackReader reader = open({other.server()}), session = reader.session();
+  const auto cut = [&](std::uint64_t first, std::string_view value) {
+    own.discard({first}, {first + 2 * kLeastDiscardGap});
+    write(first + 2 * kLeastDiscardGap + 1, value);
+  };
+  ASSERT_EQ(outcome(reader.read({"k"})), "own");
+  cut(11, "kept");
+  EXPECT_EQ(outcome(reader.read({"k"})), "kept");
+
+  // A batch of fields has queries that the program never sees.
+  const Field field{"k"};
+  const std::vector<FieldQuery> queries(8, {{&field, 1}});
+  const std::vector<std::function<Reading()>> calls{
+      [&] { return session.read({"k"}); }, [&] { return Reading(session.list("", 0)); },
+      [&] { return Reading(session.read_fields_batch(queries).back()); }};
+  for (const auto& call : calls) {
+    const std::uint64_t lost = reader.read({"k"}).sequence + 1;
+    write(lost, "lost");
+    ASSERT_EQ(outcome(reader.read({"k"})), "lost");
+    cut(lost, "back");
+    EXPECT_EQ(call().reason, "discarded");
+    EXPECT_EQ(outcome(reader.read({"k"})), "back");
+    EXPECT_EQ(outcome(session.read({"k"})), "back");
+  }
+  EXPECT_TRUE(other.heard().empty());
+}
+
+TEST(Floors, ANumberThatComesLateIsCheckedToo) {
+  Floors floors;
+  Floors::Floor& floor = floors.of(1);
+  constexpr std::uint64_t kFar = 3 * kLeastDiscardGap;
+  EXPECT_EQ(floor.raise(10), 0);
+  EXPECT_EQ(floor.raise(kFar), 10);
+  EXPECT_EQ(floor.raise(kFar, 10), 0);
+  EXPECT_EQ(floor.raise(11, 10), 11);
+  EXPECT_EQ(floor.number, kFar);
+}
+
+TEST_F(FallbackTest, ASessionNeedsNoFile) {
+  Neighbour other(6, {served(20, "other")});
+  FallbackReader reader = open({other.server()});
+  stall();
+  std::filesystem::remove(file);
+  EXPECT_EQ(outcome(reader.session().read({"k"})), "other");
+}
+
+TEST_F(FallbackTest, ItFindsTheOriginThroughASymbolicLink) {
+  Neighbour other(6, {served(20, "other")});
+  std::filesystem::create_symlink(file.filename(), folder / "link");
+  ClientOptions given = options({other.server()});
+  given.silence = given.fallback_timeout = 10s;
+  FallbackReader reader = FallbackReader::open(folder / "link", given);
+  stall();
+  EXPECT_EQ(outcome(reader.read({"k"})), "other");
 }
 
 TEST_F(FallbackTest, ItAsksReplicasBeforeVotersAndNeverItsOwnNodeOrAnotherBook) {

@@ -50,6 +50,9 @@ std::optional<Bytes> Feed::next(Instant deadline) {
       if (reply) on_error(*reply);
     } catch (const ConnectionLost& error) {
       leave(error.what());
+    } catch (const Error&) {
+      link_.reset();  // After a reply that no node gives, the later ones cannot be matched to their requests.
+      throw;
     }
   } while (Clock::now() < deadline);
   return std::nullopt;
@@ -202,10 +205,8 @@ Bytes Feed::accept(const Reply& reply) {
   const auto cursor =
       reply.items.size() >= 3 && reply.items[2] ? parse_cursor(reply.items[0].value_or("")) : std::nullopt;
   const auto newest = cursor ? parse_whole<std::uint64_t>(reply.items[1].value_or("")) : std::nullopt;
-  if (!cursor || (cursor_.book && cursor->book != cursor_.book) || cursor->sequence < cursor_.sequence) {
-    link_.reset();
+  if (!cursor || (cursor_.book && cursor->book != cursor_.book) || cursor->sequence < cursor_.sequence)
     malformed();
-  }
   const Instant asked = link.sent.front();
   link.sent.pop_front();
   const bool is_large = reply.items[2]->size() >= kBacklogReplyBytes;

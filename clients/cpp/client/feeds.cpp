@@ -1,7 +1,7 @@
 // The classes of tidecast/feed.hpp, which tie the parts to a process and its threads.
 #include "client/change_names.hpp"
 #include "client/mirror_keeper.hpp"
-#include "client/per_thread.hpp"
+#include "client/thread_fields.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast {
@@ -32,11 +32,14 @@ struct SharedMirror {
 };
 
 struct MirrorCaller {
-  auto results() { return std::array{&values.block}; }
+  void leave_to(client::Remains& remains) {
+    remains.keep(values.block);
+    fields.leave_to(remains);
+  }
 
   std::vector<Range> ranges;
   client::MirrorResults values;
-  layouts::FieldReader fields;
+  client::ThreadFields fields;
 };
 
 layouts::FieldReader::Read ranges_of(Mirror& mirror) {
@@ -110,17 +113,17 @@ std::span<const Reading> Mirror::read_batch(std::span<const Query> queries) {
 }
 
 std::span<const FieldReading> Mirror::read_fields_batch(std::span<const FieldQuery> queries) {
-  return state_->callers.mine().fields.read_fields(queries, ranges_of(*this));
+  return state_->callers.mine().fields->read_fields(queries, ranges_of(*this));
 }
 
 FieldReading Mirror::read_fields_after(SequenceNumber sequence, Fields fields) {
   MirrorCaller& caller = state_->callers.mine();
-  return caller.fields.read_fields(sequence, fields, ranges_of(*this));
+  return caller.fields->read_fields(sequence, fields, ranges_of(*this));
 }
 
 RecordReading Mirror::read_records_after(SequenceNumber sequence, Keys keys) {
   MirrorCaller& caller = state_->callers.mine();
-  return caller.fields.read_records(sequence, keys, ranges_of(*this));
+  return caller.fields->read_records(sequence, keys, ranges_of(*this));
 }
 
 Listing Mirror::list(std::string_view prefix, ListCursor cursor) {
@@ -216,7 +219,8 @@ Contents ValueFeed::contents(std::uint64_t page) {
   const std::uint64_t next = copy.values().scan(page, [&](const client::ValueMap::Entry& entry) {
     if (copy.prefixes().cover(entry.key())) items.insert(items.end(), {entry.key(), entry.value()});
   });
-  return state_->shared->show(Contents{{.sequence = sequence(), .values = items}, next});
+  return state_->shared->show(
+      Contents{{.age_us = copy.age_us(Clock::now()), .sequence = sequence(), .values = items}, next});
 }
 
 }  // namespace tidecast

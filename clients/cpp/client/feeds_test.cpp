@@ -132,6 +132,26 @@ TEST(Feeds, ANodeThatWasStillJoiningIsAskedAgainWhichClusterItIsOf) {
   EXPECT_EQ(client.sequence().book, 0xb00c);
 }
 
+TEST_F(FeedsTest, AWriteThatIsLostBeforeItsLayoutsAreReadEndsTheFeed) {
+  ChangeFeed feed =
+      Client({.servers = {node.server()}, .timeout = 10s, .silence = 60s, .read_timeout = 60s}).changes({});
+  add(11, {{put, 0, "k1", "lost"}});
+  const Change change = feed.next(30s).value().changes.front();
+  node.override_with([](const Reply& command) {
+    return command.items[0] == "READRANGEAFTER" ? std::optional<std::string>("-ERR DISCARDED") : std::nullopt;
+  });
+  for (int calls = 0; calls < 2; ++calls)
+    EXPECT_THAT(broken([&] { return feed.record(change); }), StartsWith("discarded"));
+}
+
+TEST(Feeds, LayoutsPassNoDiscardOffAsAnOutage) {
+  ScriptedNode node({"*2\r\n:10\r\n$-1", "-ERR DISCARDED", "*2\r\n:9\r\n$-1"});
+  Client client(options({node.server()}));
+  ASSERT_EQ(client.read({"k"}).sequence, 10);
+  EXPECT_THROW(client.layouts(), Discarded);
+  EXPECT_TRUE(client.layouts().empty());
+}
+
 TEST_F(FeedsTest, AMirrorStartsThoughEverySnapshotOutlastsTheLog) {
   on_export = [&] {
     const std::uint64_t began = last;

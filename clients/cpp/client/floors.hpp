@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <utility>
+
+#include "client/numbers_read.hpp"
 
 namespace tidecast::client {
 
@@ -11,10 +14,15 @@ namespace tidecast::client {
 class Floors {
  public:
   struct Floor {
-    void raise(std::uint64_t to) {
-      for (std::uint64_t was = number.load(std::memory_order_acquire);
-           was < to && !number.compare_exchange_weak(was, to);)
-        continue;
+    // The floor vouches for every number that was returned, so no discard goes unseen. If `to` and the floor
+    // are too far apart for that, this does nothing, and returns the lower, which the caller must first find
+    // to be `kept`, or `lost`. Otherwise it returns 0.
+    [[nodiscard]] std::uint64_t raise(std::uint64_t to, std::uint64_t kept = 0) {
+      for (std::uint64_t was = number.load(std::memory_order_acquire);;) {
+        const std::uint64_t lower = std::min(was, to);
+        if (!vouches(std::max(was, to), lower) && lower != kept && lower > lost) return lower;
+        if (was >= to || number.compare_exchange_weak(was, to)) return 0;
+      }
     }
 
     const std::uint64_t book;

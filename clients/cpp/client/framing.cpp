@@ -21,9 +21,16 @@ void Framing::append(std::string& to, std::string_view command) {
   to.append(head.data(), RequestSum{to_send_++, message_crc(words)}.put(sum)).append(words);
 }
 
+std::size_t Framing::parse(std::string_view bytes, Reply& reply, const Channel& channel) const try {
+  return parse_reply(bytes, reply);
+} catch (const Error&) {
+  if (is_from_node_) channel.lost(kDamagedReply);
+  throw;
+}
+
 bool Framing::take(std::string_view& bytes, Reply& reply, const Channel& channel) {
   if (run_.count > 0 || bytes.starts_with(binary::kMarker)) return take_applied(bytes, reply, channel);
-  const std::size_t size = parse_reply(bytes, reply);
+  const std::size_t size = parse(bytes, reply, channel);
   if (size == 0) return false;
   if (reply.is_error()) {
     // These come with no sum.
@@ -38,6 +45,7 @@ bool Framing::take(std::string_view& bytes, Reply& reply, const Channel& channel
   if (!std::equal(sum.begin(), sum.end(), right.begin())) channel.lost(kDamagedReply);
   if (sum.size() < kReplySumBytes) return false;
   bytes.remove_prefix(size + kReplySumBytes);
+  is_from_node_ = true;
   if (!is_in_stream_ || reply.type != Reply::Type::bulk) ++to_take_, is_in_stream_ = false;
   return true;
 }

@@ -24,15 +24,18 @@ class Framing {
   void expect_stream() { is_in_stream_ = true; }
 
   // Takes the next reply, and what it no longer needs of `bytes`. False if that is not whole yet. Throws the
-  // channel's ConnectionLost if it is damaged.
+  // channel's ConnectionLost if it is damaged. Only a first reply that is not RESP gets a plain Error, since
+  // that may be another kind of server's.
   bool take(std::string_view& bytes, Reply& reply, const Channel& channel);
 
  private:
+  std::size_t parse(std::string_view bytes, Reply& reply, const Channel& channel) const;
   bool take_applied(std::string_view& bytes, Reply& reply, const Channel& channel);
 
   std::uint32_t to_send_, to_take_;
   bool is_in_stream_ = false;
-  binary::Run run_;  // What is left of one. Its bytes stay until its last reply is taken.
+  bool is_from_node_ = false;  // A reply has passed its sum.
+  binary::Run run_;            // What is left of one. Its bytes stay until its last reply is taken.
 };
 
 }  // namespace tidecast::client

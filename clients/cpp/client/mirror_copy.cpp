@@ -23,6 +23,10 @@ constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"
 
 using Value = ResultBlock::Value;
 
+std::uint64_t age_at(Instant began, Instant fresh_as_of) {
+  return fresh_as_of == Instant::min() || fresh_as_of > began ? 0 : (began - fresh_as_of) / 1us;
+}
+
 }  // namespace
 
 MirrorCopy::Edit::~Edit() {
@@ -73,14 +77,17 @@ MirrorCopy::MirrorCopy(const MirrorOptions& options)
   if (staleness_ < 1ms) throw std::invalid_argument("a mirror's staleness bound must be at least 1 ms");
 }
 
+std::uint64_t MirrorCopy::age_us(Instant began) const {
+  return age_at(began, fresh_as_of_.load(std::memory_order_acquire));
+}
+
 // Like a node's, the bound counts from when the read began.
 std::optional<Reading> MirrorCopy::judge(Instant began, SequenceNumber after) const {
   if (is_torn_) return kTorn;
-  if (const Instant fresh_as_of = fresh_as_of_.load(std::memory_order_acquire);
-      fresh_as_of < began - staleness_) {
-    const std::uint64_t age_us = fresh_as_of == Instant::min() ? 0 : (began - fresh_as_of) / 1us;
-    return Reading{.refusal = Refusal::stale, .reason = "lagging", .age_us = age_us};
-  }
+  const Instant fresh_as_of = fresh_as_of_.load(std::memory_order_acquire);
+  const std::uint64_t age = age_at(began, fresh_as_of);
+  if (fresh_as_of < began - staleness_)
+    return Reading{.refusal = Refusal::stale, .reason = "lagging", .age_us = age};
   const SequenceNumber sequence = number_of({book_, {gate_.published()}});
   if (needs_book(after) && after <= sequence) return kNeedsBook;
   // The ancestors come with the first discards, and never change.
@@ -89,7 +96,7 @@ std::optional<Reading> MirrorCopy::judge(Instant began, SequenceNumber after) co
   if (const auto refusal = table::refusal_of(to_bytes(discards_), after, sequence); can_tell && refusal)
     return refusal;
   if (can_tell && after <= std::min(sequence.value, sure_through_.value))
-    return Reading{.sequence = sequence};
+    return Reading{.age_us = age, .sequence = sequence};
   if (Clock::now() - began >= staleness_) return Reading{.refusal = Refusal::behind, .reason = "behind"};
   return std::nullopt;
 }

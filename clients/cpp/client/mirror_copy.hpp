@@ -59,6 +59,8 @@ class MirrorCopy {
   const ValueMap& values() const { return *values_; }
   bool knows_discards() const { return sure_through_ == Sequence{kMaxSequence}; }
 
+  // Of a read that began then.
+  std::uint64_t age_us(Instant began) const;
   // The arguments may point into the last results.
   std::span<const Reading> read(MirrorResults& results, std::span<const Query> queries) const;
   Listing list(ResultBlock& block, std::string_view prefix, ListCursor cursor) const;

@@ -47,6 +47,21 @@ void start_at(MirrorCopy& copy, std::uint64_t number) {
   edit.advance({kBook, {number}}, Clock::now());
 }
 
+TEST(MirrorCopy, AServedReadingHasTheAgeOfTheLastProof) {
+  MirrorCopy copy({.staleness = 1h});
+  start_at(copy, 1);
+  const Instant proven = Clock::now() - 150ms;
+  MirrorCopy::Edit(copy).advance({kBook, {1}}, proven);
+  MirrorResults results;
+  const Query query;
+  for (const Reading& reading :
+       {copy.read(results, {&query, 1}).front(), Reading(copy.list(results.block, "", 0))}) {
+    EXPECT_TRUE(reading);
+    EXPECT_GE(reading.age_us, 150'000);
+    EXPECT_LE(reading.age_us, (Clock::now() - proven) / 1us);
+  }
+}
+
 TEST(MirrorCopy, EachReadingIsTheStateAtItsNumberWhileWritesAndSnapshotsGoOn) {
   constexpr std::uint64_t kLeast = table::kThreadSanitizer ? 10'000 : 100'000;
   MirrorCopy copy({.staleness = 1h});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/follow_links.hpp"
 #include "base/interruptible.hpp"
 #include "base/library_thread.hpp"
 #include "client/checkup.hpp"
@@ -45,7 +46,7 @@ Neighbours::Loan::~Loan() {
 }
 
 Neighbours::Neighbours(const std::filesystem::path& table, const ClientOptions& options)
-    : origin_file_(TableOrigin::file_of(table)), options_(with_full_path(options)) {
+    : table_(table), options_(with_full_path(options)) {
   owner.claim();
   thread_ = start_library_thread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -124,10 +125,11 @@ void Neighbours::keep_best(bool may_retry) {
 }
 
 bool Neighbours::follow_origin() {
-  const std::optional<TableOrigin> origin = TableOrigin::read(origin_file_);
+  const std::filesystem::path file = TableOrigin::file_of(follow_links(table_));
+  const std::optional<TableOrigin> origin = TableOrigin::read(file);
   if (!origin && !cluster_)
     set_trouble(fmt::format("{} does not say whose the table is: its node writes that once it has joined",
-                            origin_file_.string()));
+                            file.string()));
   if (!origin || (cluster_ && *origin == origin_)) return cluster_.has_value();
   {
     const std::lock_guard lock(mutex_);

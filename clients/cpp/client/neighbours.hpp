@@ -80,7 +80,7 @@ class Neighbours {
   void note_failure(Node& node, const std::exception& error);
   void set_trouble(std::string text);
 
-  const std::filesystem::path origin_file_;
+  const std::filesystem::path table_;
   const ClientOptions options_;
   std::atomic<std::uint64_t> book_ = 0;
 

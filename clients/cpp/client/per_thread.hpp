@@ -46,10 +46,25 @@ struct DeleteIfOwned {
   }
 };
 
+// What the last results of ended threads point into.
+class Remains {
+ public:
+  void keep(ResultBlock& block) {
+    if (auto bytes = block.release()) blocks_.push_back(std::move(bytes));
+  }
+  void keep(std::shared_ptr<const void> object) {
+    if (object) objects_.push_back(std::move(object));
+  }
+
+ private:
+  std::deque<ResultBlock::Bytes> blocks_;
+  std::deque<std::shared_ptr<const void>> objects_;
+};
+
 // A T for each thread that asks. A session has one T for all threads.
 //
-// Some time after its thread has ended, a T is destroyed. But another thread may be looking at its results(),
-// so those blocks stay for as long as this object.
+// Some time after its thread has ended, a T is destroyed. But another thread may be looking at its last
+// results, so what it gives to leave_to() stays for as long as this object.
 template <class T>
 class PerThread {
  public:
@@ -77,7 +92,7 @@ class PerThread {
     Owner owner;
     std::mutex mutex;
     Entries entries;
-    std::deque<ResultBlock::Bytes> kept;
+    Remains remains;
     std::size_t sweep_above = 1;
   };
 
@@ -99,9 +114,7 @@ class PerThread {
       for (auto next = all_->entries.begin(); next != all_->entries.end();) {
         const auto each = next++;
         if (!has_ended(each->second.thread)) continue;
-        for (ResultBlock* result : each->second.value.results()) {
-          if (auto bytes = result->release()) all_->kept.push_back(std::move(bytes));
-        }
+        each->second.value.leave_to(all_->remains);
         all_->entries.erase(each);
       }
       all_->sweep_above = 2 * all_->entries.size() + 1;

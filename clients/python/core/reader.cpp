@@ -46,8 +46,9 @@ class SharedReader : public Reads<Source> {
 
 Ref open_reader(Module /*module*/, const std::string& table,
                 std::optional<std::chrono::microseconds> patience, microseconds max_age) {
-  return Object<SharedReader<Reader>>::make([patience, max_age, file = std::filesystem::absolute(table)] {
-    Reader reader = Reader::open(file);
+  const auto first = share(wait_for([&] { return Reader::open(table); }));
+  return Object<SharedReader<Reader>>::make([first, patience, max_age] {
+    Reader reader = first->session();
     reader.set_max_age(max_age);
     if (patience) reader.set_patience(*patience);
     return reader;

@@ -110,12 +110,9 @@ class Reads {
     return source;
   }
 
-  std::shared_ptr<Source> open_another() try {
+  std::shared_ptr<Source> open_another() {
     const auto open = open_;  // Another thread may close this meanwhile.
     return share(wait_for(open));
-  } catch (const std::runtime_error&) {
-    // A table that opened before: its node is gone, or is making a new one.
-    raise(classes.refused, "unreachable");
   }
 
   Ref serve(auto read) {

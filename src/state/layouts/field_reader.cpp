@@ -1,6 +1,7 @@
 #include "layouts/field_reader.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 namespace tidecast::layouts {
@@ -84,11 +85,29 @@ template <class Item>
   return items.data();
 }
 
+// Readers share what was decoded last, since one is kept for each ended thread of a client. It never waits
+// for the mutex, which a forked child may find held.
+std::shared_ptr<const Layouts> decode_shared(std::optional<std::string_view> entry) {
+  struct Last {
+    std::mutex mutex;
+    std::string entry;
+    std::weak_ptr<const Layouts> layouts;
+  };
+  static Last& last = *new Last;  // Other threads may read while the process exits.
+  const std::unique_lock lock(last.mutex, std::try_to_lock);
+  if (!lock || !entry) return decode(entry);
+  if (auto known = last.layouts.lock(); known && last.entry == *entry) return known;
+  auto decoded = decode(entry);
+  last.entry = *entry;
+  last.layouts = decoded;
+  return decoded;
+}
+
 }  // namespace
 
 void FieldReader::take(std::optional<std::string_view> entry) {
   if (version_of(entry) == version_) return;
-  layouts_ = decode(entry);
+  layouts_ = decode_shared(entry);
   guesses_ = {};
   version_ = version_of(entry);
 }

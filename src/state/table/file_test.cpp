@@ -183,6 +183,31 @@ TEST_F(TableFileTest, AReaderOfAPausedNodeRefusesAndThenFollowsIt) {
   ::waitpid(node, nullptr, 0);
 }
 
+// The link stands for the race: the late reader finds the label of a run that has ended, and no socket.
+TEST_F(TableFileTest, AReaderThatOpensLateHidesTheNextRunFromNoOther) {
+  const auto link_to = [&](const std::filesystem::path& target) {
+    std::filesystem::create_symlink(target, folder / "next link");
+    std::filesystem::rename(folder / "next link", folder / "link");
+  };
+  std::optional<Table> table(std::in_place, file, kCapacity);
+  fill(*table, "old");
+  std::filesystem::copy_file(file, folder / "ended");
+  link_to(file);
+  Reader idle = Reader::open(folder / "link");
+  table.reset();
+  ASSERT_TRUE(comes_to_map_no_table());
+  fill(table.emplace(file, kCapacity), "new");
+  const Reader busy = Reader::open(folder / "link");
+
+  link_to(folder / "ended");
+  Reader late = Reader::open(folder / "link");
+  link_to(file);
+  for (Reader* reader : {&idle, &late}) {
+    reader->set_patience(20s);
+    EXPECT_THAT(reader->read({"key"}).values, ElementsAre("new"));
+  }
+}
+
 TEST_F(TableFileTest, EmptySlotsFromElsewhereInTheIndexHideNoKey) {
   Table table(file, kCapacity);
   Reader reader = Reader::open(file);

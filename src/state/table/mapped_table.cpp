@@ -4,6 +4,7 @@
 
 #include <system_error>
 
+#include "base/follow_links.hpp"
 #include "table/clock_identity.hpp"
 
 namespace tidecast::table {
@@ -41,10 +42,7 @@ Label MappedTable::read_label(const std::filesystem::path& file) {
 
 std::optional<Delivery> MappedTable::ask(const std::filesystem::path& file, Duration patience,
                                          bool& is_late) {
-  // The socket lies beside the file, and not beside a link to it. Not canonical(), which cannot pass
-  // /proc/PID/root.
-  std::filesystem::path target = file;
-  while (is_symlink(target)) target = target.parent_path() / read_symlink(target);
+  const std::filesystem::path target = follow_links(file);
   std::optional<Delivery> delivery = Delivery::ask(target, patience, is_late);
   if (delivery) check(delivery->label.identity, target);
   return delivery;

@@ -17,6 +17,8 @@ Reader::~Reader() = default;
 
 Reader Reader::open(const std::filesystem::path& table) { return Reader(std::make_unique<State>(table)); }
 
+Reader Reader::session() const { return Reader(std::make_unique<State>(state_->source)); }
+
 Reader table::OwnReader::open(const std::filesystem::path& file, const Shadow& shadow) {
   return Reader(std::make_unique<Reader::State>(file, &shadow));
 }

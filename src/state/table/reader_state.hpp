@@ -39,6 +39,12 @@ struct Reader::State {
     if (!may_use(*table)) throw std::runtime_error(path.string() + " is another table");
   }
 
+  explicit State(std::shared_ptr<table::Source> opened)
+      : shadow(nullptr),
+        source(std::move(opened)),
+        table(source->newest()),
+        viewers{table::Viewer(view()), table::Viewer(view())} {}
+
   bool may_use(const table::MappedTable& opened) const { return !shadow || shadow->fits(opened.view()); }
   table::View view() const { return table->view().with(shadow); }
 
@@ -144,7 +150,7 @@ struct Reader::State {
   }
 
   const table::Shadow* shadow;
-  std::shared_ptr<table::Source> source;
+  const std::shared_ptr<table::Source> source;
   std::shared_ptr<const table::MappedTable> table;
   std::array<table::Viewer, 2> viewers;
   std::size_t reads = 0;

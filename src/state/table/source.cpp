@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <system_error>
@@ -77,9 +78,16 @@ std::shared_ptr<const MappedTable> Source::open() {
   }
   const std::lock_guard lock(mapping);
   if (!table) table = live_table(label.run);
+  // The node's next run may have been attached meanwhile.
+  if (!table && !tables_.empty() && !tables_.back()->has_let_go()) table = tables_.back();
   if (!table) table = add(std::make_shared<MappedTable>(label, is_late));
   if (!thread_) start();
   return table;
+}
+
+std::shared_ptr<const MappedTable> Source::newest() const {
+  const std::lock_guard lock(mapping);
+  return tables_.back();
 }
 
 std::shared_ptr<const MappedTable> Source::after(const MappedTable& table) const {
@@ -131,6 +139,9 @@ void Source::start() {
 // Sleeps until a node ends, or it is time to look.
 void Source::watch() {
   std::unique_lock lock(mapping);
+  // A thread that was held up may have added the table of a run that has ended.
+  std::ranges::stable_partition(tables_, &MappedTable::has_let_go);
+  newest_ = tables_.back().get();
   std::erase_if(tables_, [&](const auto& table) { return table.use_count() == 1 && table.get() != newest_; });
   std::vector<pollfd> ends{{.fd = stop_.get(), .events = POLLIN}};
   for (const std::shared_ptr<MappedTable>& table : tables_) ends.push_back({.fd = table->life()});

@@ -22,6 +22,8 @@ class Source {
 
   // As MappedTable::open(). Readers of one table share one mapping, and so its page tables.
   std::shared_ptr<const MappedTable> open();
+  // After open(). It looks at neither the file nor the node.
+  std::shared_ptr<const MappedTable> newest() const;
   // Null unless it has a live table that is newer. It never waits.
   std::shared_ptr<const MappedTable> after(const MappedTable& table) const;
   // At its last look. Then open() gives a table that has let go.
@@ -46,7 +48,8 @@ class Source {
   std::atomic<const MappedTable*> newest_ = nullptr;
   std::atomic<bool> has_thread_ = false, meets_other_layout_ = false;
   // Under one mutex for all sources.
-  std::vector<std::shared_ptr<MappedTable>> tables_;  // Oldest first. So no read drops the last hold on one.
+  // So no read drops the last hold on one. Oldest first, but one that has let go never hides a live one.
+  std::vector<std::shared_ptr<MappedTable>> tables_;
   GuardedFd stop_;
   std::unique_ptr<std::jthread> thread_;
 };
