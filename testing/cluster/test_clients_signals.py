@@ -14,7 +14,7 @@ import pytest
 
 from harness import PYTHON_LIBRARY, run
 from relay import Relay
-from test_bindings import WITH_LIBRARY
+from test_bindings import ROOT, WITH_LIBRARY
 from tidecast import Client, NotApplied, Reader, Status, Write
 
 pytestmark = pytest.mark.main_thread
@@ -226,6 +226,50 @@ def test_write_all_loses_no_outcome_where_python_3_10_runs_handlers(lab, monkeyp
         sys.settrace(None)
         outcomes += [client.next() for _ in range(client.pending)]
         assert len(outcomes) == client.last_request() - before
+        return reached
+
+    at_every_chance(trial)
+
+
+def strike_after_return(call, *arguments, **options):
+    """Makes the call with a signal that is handled only once it has returned, and so drops its result."""
+    def trace(frame, event, _):
+        if event == "return" and frame.f_code is call.__code__:
+            raise Deadline
+        return trace
+
+    sys.settrace(trace)
+    try:
+        with pytest.raises(Deadline):
+            call(*arguments, **options)
+    finally:
+        sys.settrace(None)
+
+
+def test_a_result_that_never_reaches_its_caller_is_in_the_list(lab):
+    client, outcomes, events = connect(lab), [], []
+    with client.changes("n") as feed:
+        strike_after_return(client.write, ADD, into=outcomes)
+        strike_after_return(client.write, FAILS, into=outcomes)
+        client.submit(ADD)
+        strike_after_return(client.next, into=outcomes)
+        assert not client.pending and list(map(bool, outcomes)) == [True, False, True]
+        strike_after_return(feed.next, 60, into=events)
+        assert events[0].sequence == outcomes[0].sequence and feed.next(60).sequence == outcomes[2].sequence
+    with pytest.raises(TypeError):
+        client.write(ADD, into=())
+    assert not client.pending and count(client) == 2
+
+
+def test_the_guides_loop_makes_one_write_wherever_it_is_interrupted(lab):
+    guide = (ROOT / "docs/guide/clients.md").read_text()
+    loop, client = guide.split("### Signals")[1].split("```python")[1].split("```")[0], connect(lab)
+
+    def trial(strike):
+        names = {"client": client, "write": ADD, "Deadline": Deadline}
+        with interrupt(strike, raise_deadline) as reached:
+            exec(loop, names)
+        assert list(map(bool, names["outcomes"])) == [True] and count(client) == strike + 1
         return reached
 
     at_every_chance(trial)

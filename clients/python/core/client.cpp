@@ -40,11 +40,12 @@ class SharedClient : public Reads<Client> {
         writer_(first->session()),
         has_name_(has_name) {}
 
-  SequenceNumber write(PyObject* write) {
+  SequenceNumber write(PyObject* write, Into into) {
     const Turn turn(*this);
     require_idle();
     queue(turn, write_of(write));
     const Outcome outcome = take(turn);
+    if (into.list) into.give(to_python(outcome));
     if (!outcome) raise_for(outcome);
     return outcome.sequence;
   }
@@ -62,12 +63,12 @@ class SharedClient : public Reads<Client> {
     Turn(*this).wait([&] { writer_.flush(); });
   }
 
-  Outcome next() {
+  Ref next(Into into) {
     const Turn turn(*this);
     if (writer_.pending() == 0) raise(PyExc_RuntimeError, "next() was called with no write pending");
     if (const auto submitter = submitter_.lock(); submitter && submitter != this_thread())
       raise(PyExc_RuntimeError, kOtherThread);
-    return take(turn);
+    return into.give(to_python(take(turn)));
   }
 
   // Another thread's write() is waited for, since its outcome is that thread's to take.
@@ -212,12 +213,12 @@ Ref open_client(Module /*module*/, const std::vector<std::string>& servers, cons
 
 void add_client(PyObject* module) {
   SharedClient::define<SharedClient>()
-      .def<&SharedClient::write>("write(write)")
+      .def<&SharedClient::write>("write(write, into)")
       .def<&SharedClient::submit>("submit(write)")
       .def<&SharedClient::taken>("taken()")
       .def<&SharedClient::make_room>("make_room()")
       .def<&SharedClient::flush>("flush()")
-      .def<&SharedClient::next>("next()")
+      .def<&SharedClient::next>("next(into)")
       .def<&SharedClient::pending>("pending()")
       .def<&SharedClient::last_request>("last_request()")
       .def<&SharedClient::last_outcome>("last_outcome()")

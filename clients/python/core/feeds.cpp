@@ -28,14 +28,14 @@ class SharedFeed {
 
   static Class<SharedFeed> define() {
     Class<SharedFeed> defined;
-    return defined.template def<&SharedFeed::next>("next(timeout)")
+    return defined.template def<&SharedFeed::next>("next(timeout, into)")
         .template def<&SharedFeed::sequence>("sequence()")
         .template def<&SharedFeed::is_open>("is_open()")
         .template def<&SharedFeed::close>("close()");
   }
 
   // None once it is closed, too.
-  std::optional<Ref> next(std::chrono::microseconds timeout) {
+  std::optional<Ref> next(std::chrono::microseconds timeout, Into into) {
     return in_slices(timeout, [&](std::chrono::microseconds most) -> std::optional<Ref> {
       const Turns::Hold turn(turns_);
       const std::shared_ptr<Feed> feed = feed_;
@@ -51,7 +51,7 @@ class SharedFeed {
         });
       }
       std::optional<Ref> event;
-      if (untaken_) event.emplace(to_python(*untaken_, records_));
+      if (untaken_) event.emplace(into.give(to_python(*untaken_, records_)));
       untaken_.reset();
       cursor_ = feed->sequence();
       return event;

@@ -111,9 +111,20 @@ Ref to_places(std::uint32_t bits) {
 
 }  // namespace
 
+void refuse_second_import() {
+  raise(
+      PyExc_ImportError,
+      "tidecast can be imported only once in a process, and by one interpreter. Leave it in sys.modules, and "
+      "under mod_wsgi set WSGIApplicationGroup %{GLOBAL}, or give each application its own process");
+}
+
 void Classes::adopt(PyObject* names) {
   const auto named = [&](const char* name) { return Ref(PyMapping_GetItemString(names, name)).release(); };
   const auto members = [&](const char* name) { return Ref(PySequence_Tuple(named(name))).release(); };
+  if (classes.error) {
+    if (named("Error") != classes.error || named("Outcome") != classes.outcome) refuse_second_import();
+    return;  // Only the package's first file was reloaded.
+  }
   classes = {.error = named("Error"),
              .unavailable = named("Unavailable"),
              .discarded = named("Discarded"),
@@ -192,6 +203,12 @@ void Arguments::read(PyObject* from, Range& to) { unpack(from, to.key, to.offset
 
 void Arguments::read(PyObject* from, Field& to) {
   PyTuple_Check(from) || PyList_Check(from) ? unpack(from, to.key, to.name) : read(from, to.key);
+}
+
+void Arguments::read(PyObject* from, Into& to) {
+  if (from == Py_None) return;
+  if (!PyList_Check(from)) raise(PyExc_TypeError, "`into` must be a list");
+  to.list = from;
 }
 
 void Arguments::read(PyObject* from, Place& to) {

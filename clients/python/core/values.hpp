@@ -13,7 +13,7 @@ namespace tidecast::python {
 
 // Those that the package defines in Python.
 struct Classes {
-  // From the package's globals.
+  // From the package's globals. It takes no others later.
   static void adopt(PyObject* names);
 
   PyObject *error, *unavailable, *discarded, *not_applied, *fenced, *in_doubt, *refused, *feed_broken;
@@ -22,10 +22,22 @@ struct Classes {
   PyObject *statuses, *kinds;  // Tuples, in the order of C++'s values.
 };
 inline Classes classes;
+// These, the module's types and its caches exist once in a process, and belong to the first import.
+[[noreturn]] void refuse_second_import();
 
 // A field's name, or the digits of its offset.
 struct Place {
   std::string word;
+};
+
+// The caller's list, or None. A result is appended before any handler can run, so no exception drops it.
+struct Into {
+  Ref give(Ref result) const {
+    if (list) check(PyList_Append(list, result.get()));
+    return result;
+  }
+
+  PyObject* list = nullptr;
 };
 
 // Converts one call's arguments. Views last as long as this and those, even while other threads run.
@@ -41,6 +53,7 @@ class Arguments {
   void read(PyObject* from, SequenceNumber& to);
   void read(PyObject* from, Range& to);
   void read(PyObject* from, Place& to);
+  void read(PyObject* from, Into& to);
   void read(PyObject* from, Field& to);  // A key and a name, or only a key.
   void read(PyObject* from, bool& to) { to = from == Py_True; }
   void read(PyObject* from, std::pair<std::string_view, PyObject*>& to);

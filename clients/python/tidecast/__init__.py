@@ -2,6 +2,9 @@
 
 Its writes are never applied twice, and its reads never go back in time without a `discarded` refusal first.
 """
+from . import _interpreter  # noqa: F401 (it must come first)
+
+# isort: split
 from . import _core
 from ._core import Write
 from .client import Client

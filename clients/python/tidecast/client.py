@@ -40,7 +40,7 @@ class Client(NodeSource):
 
     Threads may share it, and their writes take turns. While one thread has writes pending, another that
     writes or asks for an outcome gets a RuntimeError. So does a signal handler that does either in the
-    middle of such a call. An exception from a handler loses no write or outcome, and doubles none.
+    middle of such a call. If a handler may raise, as Ctrl-C's does, give write() and next() a list as `into`.
 
     servers: any nodes, as "host:port". Reads prefer them in this order. With two sites, name some at each.
     name: needed only to write. The first write or last_request() claims it, fencing every earlier holder.
@@ -76,12 +76,14 @@ class Client(NodeSource):
         """Writes that were submitted, and whose outcome has not been taken."""
         return self._native.pending()
 
-    def write(self, write: Write) -> SequenceNumber:
+    def write(self, write: Write, *, into: list[Outcome] | None = None) -> SequenceNumber:
         """Returns the write's sequence number, or raises NotApplied or InDoubt.
 
-        After any other exception, the write was either not queued or is `pending`.
+        It also appends the outcome to `into`. After any exception, the outcome is there, or else the write is
+        `pending`, or else it was not queued. `pending` alone cannot tell, since a signal handler's exception
+        can strike the caller just as this returns.
         """
-        [sequence] = map(self._native.write, [write])
+        [sequence] = map(self._native.write, [write], [into])
         return sequence
 
     def write_all(self, writes: Iterable[Write]) -> Iterator[Outcome]:
@@ -94,7 +96,7 @@ class Client(NodeSource):
             raise RuntimeError("writes are pending: take their outcomes with next()")
         core, end = self._native, 0
         core.make_room()
-        outcomes = iter(core.next, None)
+        outcomes = map(core.next, itertools.repeat(None))
         for submitted, end in enumerate(map(core.submit, writes), 1):
             if submitted >= WINDOW:
                 for outcome in itertools.islice(outcomes, 1):
@@ -109,16 +111,20 @@ class Client(NodeSource):
     def submit(self, write: Write) -> None:
         """Queues a write. They are sent in batches, and by flush() and a next() that has to wait.
 
-        Waits if 8,192 writes or 16 MiB are unanswered. If it raises, the write was not queued.
+        Waits if 8,192 writes or 16 MiB are unanswered. After an exception, the write was queued
+        if and only if `pending` has risen.
         """
         [_] = map(self._native.submit, [write])
 
     def flush(self) -> None:
         self._native.flush()
 
-    def next(self) -> Outcome:
-        """The outcome of the oldest pending write. If it raises, that write is still pending."""
-        [outcome] = map(_core.Client.next, [self._native])
+    def next(self, *, into: list[Outcome] | None = None) -> Outcome:
+        """The outcome of the oldest pending write, which it also appends to `into`.
+
+        After an exception, the outcome is there, or else that write is still pending.
+        """
+        [outcome] = map(self._native.next, [into])
         return outcome
 
     def last_request(self) -> int:
@@ -156,7 +162,7 @@ class Client(NodeSource):
         return self._native.drop_layout(pattern)
 
     def layouts(self) -> list[str]:
-        """The active layouts, each as its pattern and fields."""
+        """The active layouts, each as its pattern and fields. It raises Discarded in place of a refusal."""
         return self._native.layouts()
 
     def changes(self, prefixes: Prefixes = (), cursor: str | None = None, *,

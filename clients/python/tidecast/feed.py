@@ -16,7 +16,7 @@ _Self = TypeVar("_Self")
 class Feed(Generic[_Event]):
     """Gives each acknowledged write once, whole and in order. Iterating waits for them until it is closed.
 
-    Another thread, or a signal handler, may close it. An exception from a handler loses no write.
+    Another thread, or a signal handler, may close it. If a handler may raise, iterate, or give next() a list.
     """
 
     def __init__(self, core: _core.Feed[_Event]) -> None:
@@ -29,7 +29,7 @@ class Feed(Generic[_Event]):
         self.close()
 
     def __iter__(self) -> Iterator[_Event]:
-        return iter(functools.partial(self._native.next, None), None)
+        return iter(functools.partial(self._native.next, None, None), None)
 
     def close(self) -> None:
         self._native.close()
@@ -44,15 +44,18 @@ class Feed(Generic[_Event]):
         """The number in that cursor."""
         return self._native.sequence()
 
-    def next(self, timeout: float | None = None) -> _Event | None:
+    def next(self, timeout: float | None = None, *, into: list[_Event] | None = None) -> _Event | None:
         """The next write, or None if none comes in time, or if the feed is closed meanwhile.
 
         Raises FeedBroken. Raises Unavailable once it has waited for the client's timeout with no node
         answering, after which it may be called again.
+
+        A signal handler's exception can strike the caller just as this returns. So the write is also appended
+        to `into`, where it is if and only if the cursor has passed it.
         """
         if not self._native.is_open():
             raise ValueError("the feed is closed")
-        [event] = map(self._native.next, [timeout])  # As in client.py.
+        [event] = map(self._native.next, [timeout], [into])  # As in client.py.
         return event
 
 
