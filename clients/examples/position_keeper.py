@@ -40,8 +40,8 @@ def main(server: str, name: str, path: str) -> None:
     with connect(server, name) as client, open(path, encoding="utf-8-sig") as fills:
         client.declare("position:?:*", "INT")
         client.declare("booked:?", "INT")
-        # A name with requests but no count has booked a line with each request.
-        client.write(Write().put_default_int(count_key, client.last_request()))
+        # This fences an earlier run, so the count that is read next has all its bookings.
+        client.write(Write().put_default_int(count_key, 0))
         [booked] = client.read_fields(count_key).fields
         print(f"resuming after line {booked}", flush=True)
         rest = itertools.islice(enumerate(fills), booked, None)

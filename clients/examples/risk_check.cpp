@@ -7,7 +7,8 @@
 //   LAYOUT mark:? INT
 //
 // An account that has a gross_limit:ACCOUNT is also checked against each position:ACCOUNT:INSTRUMENT, as
-// position_keeper.py books them. For that, some node needs `find.patterns = ["position:?:*"]`.
+// position_keeper.py books them. For that, its own node and some others need
+// `find.patterns = ["position:?:*"]`.
 //
 // It logs in as `tidecast` commands do, with TIDECAST_USER, TIDECAST_PASSWORD_FILE and TIDECAST_TLS_CA.
 #include <array>
@@ -16,7 +17,8 @@
 #include <fstream>
 #include <iostream>
 #include <sstream>
-#include <tidecast/client.hpp>
+#include <tidecast/fallback_reader.hpp>
+#include <tuple>
 
 namespace {
 
@@ -30,17 +32,15 @@ tidecast::ClientOptions options_for(const std::string& server, const std::string
       throw std::runtime_error(std::string("cannot read a password from ") + path);
     if (options.password.starts_with("\xef\xbb\xbf")) options.password.erase(0, 3);  // A byte-order mark.
   }
-  options.patience = std::chrono::milliseconds(100);
+  options.fallback_timeout = std::chrono::seconds(1);  // Here a late answer is better than a blocked trade.
   return options;
 }
 
 // Returns why the account's long and short positions together do not fit in `room`, if they do not. No guard
 // can cover a group, so this holds at the number of the read.
-std::optional<std::string> check_positions(tidecast::Reader& reader, tidecast::Client& client,
-                                           const std::string& account, std::int64_t room,
-                                           tidecast::SequenceNumber after) {
-  tidecast::RecordPage positions = reader.find_records("position:?:*", {account}, {}, after);
-  if (!positions) positions = client.find_records("position:?:*", {account}, {}, after);
+std::optional<std::string> check_positions(tidecast::FallbackReader& reader, const std::string& account,
+                                           std::int64_t room, tidecast::SequenceNumber after) {
+  const tidecast::RecordPage positions = reader.find_records("position:?:*", {account}, {}, after);
   if (!positions) return "refused: " + std::string(positions.reason);
   if (!positions.cursor.empty()) return "too many positions to read at once";
   for (const tidecast::Record& record : positions.records) {
@@ -52,17 +52,18 @@ std::optional<std::string> check_positions(tidecast::Reader& reader, tidecast::C
 }
 
 // Returns why the trade is blocked, or nothing once its headroom is reserved.
-std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& client,
+std::optional<std::string> check(tidecast::FallbackReader& reader, tidecast::Client& client,
                                  const std::string& account, std::int64_t amount) try {
   if (amount <= 0) return "the amount is not positive";
   const std::string key = "account:" + account, gross_key = "gross_limit:" + account;
   const std::array<tidecast::Field, 3> fields{{{key, "limit"}, {key, "exposure"}, {gross_key}}};
 
   // The local read turns most bad trades away without a round trip.
-  tidecast::FieldReading reading = reader.read_fields_after(client.sequence(), fields);
-  // A refusal says nothing about the account, only that this node cannot prove that it is fresh. Never use an
-  // earlier value instead. Ask the other nodes, which costs a round trip, and block if they refuse too.
-  if (!reading) reading = client.read_fields(fields);
+  const tidecast::FieldReading reading = reader.read_fields_after(client.sequence(), fields);
+  // If a promotion has lost a reservation, this throws tidecast::Discarded, and the program must start again.
+  if (reading.refusal == tidecast::Refusal::discarded) std::ignore = client.write({});
+  // The reader has already asked every node that it may trust. Never use an earlier value instead, nor a read
+  // through the client: the local node may be refusing because the others have lost writes.
   if (!reading) return "refused: " + std::string(reading.reason);
   if (!reading.fields[0]) return "unknown account";
   const std::int64_t limit = reading.fields[0].integer();
@@ -70,7 +71,7 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
   if (reading.fields[2]) {
     const std::int64_t gross_limit = reading.fields[2].integer();
     if (amount > gross_limit) return "over the gross limit";
-    if (auto objection = check_positions(reader, client, account, gross_limit - amount, reading.sequence))
+    if (auto objection = check_positions(reader, account, gross_limit - amount, reading.sequence))
       return objection;
   }
 
@@ -88,12 +89,10 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
 
 // A node is fresh if it has what the primary has. Fills that are still waiting in their feed's client show
 // only in mark:FEED, the time in microseconds since 1970 up to which that feed has booked them all.
-std::optional<std::string> check_feed(tidecast::Reader& reader, tidecast::Client& client,
-                                      const std::string& feed) try {
+std::optional<std::string> check_feed(tidecast::FallbackReader& reader, const std::string& feed) try {
   constexpr std::int64_t kMostAgeUs = 1'000'000;
   const std::string key = "mark:" + feed;
-  tidecast::FieldReading reading = reader.read_fields({{key}});
-  if (!reading) reading = client.read_fields({{key}});
+  const tidecast::FieldReading reading = reader.read_fields({{key}});
   if (!reading) return "refused: " + std::string(reading.reason);
   if (!reading.fields[0]) return "feed " + feed + " has no mark";
   const std::int64_t mark_us = reading.fields[0].integer();
@@ -107,7 +106,7 @@ std::optional<std::string> check_feed(tidecast::Reader& reader, tidecast::Client
 }
 
 // The whole line must be understood: 1,000,000 is not 1.
-std::optional<std::string> check_line(tidecast::Reader& reader, tidecast::Client& client,
+std::optional<std::string> check_line(tidecast::FallbackReader& reader, tidecast::Client& client,
                                       const std::vector<std::string>& feeds, const std::string& line) {
   std::string account, digits, more;
   std::istringstream(line) >> account >> digits >> more;
@@ -117,7 +116,7 @@ std::optional<std::string> check_line(tidecast::Reader& reader, tidecast::Client
   if (error != std::errc{} || stop != end || !more.empty()) return "expected ACCOUNT AMOUNT, in plain digits";
   // The marks are read first, so that the account's values include every fill that they cover.
   for (const std::string& feed : feeds) {
-    if (auto objection = check_feed(reader, client, feed)) return objection;
+    if (auto objection = check_feed(reader, feed)) return objection;
   }
   return check(reader, client, account, amount);
 }
@@ -127,8 +126,9 @@ std::optional<std::string> check_line(tidecast::Reader& reader, tidecast::Client
 int main(int argc, char** argv) try {
   if (argc < 4) throw std::invalid_argument("usage: risk_check TABLE_FILE HOST:PORT DESK [FEED...]");
   const std::vector<std::string> feeds(argv + 4, argv + argc);
-  auto reader = tidecast::Reader::open(argv[1]);
-  tidecast::Client client(options_for(argv[2], argv[3]));
+  const tidecast::ClientOptions options = options_for(argv[2], argv[3]);
+  auto reader = tidecast::FallbackReader::open(argv[1], options);
+  tidecast::Client client(options);
 
   for (std::string line; std::getline(std::cin >> std::ws, line);) {
     const auto objection = check_line(reader, client, feeds, line);

@@ -19,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kGateways = 4;
 constexpr std::int64_t kLimit = 100'000, kSlice = 2'000, kLargestOrder = 20;
+constexpr std::chrono::seconds kPatience(10);  // A lab's nodes may share busy cores.
 
 void expect(bool holds, const std::string& complaint) {
   if (!holds) throw std::runtime_error(complaint);
@@ -60,7 +61,7 @@ class Day {
         risk_({.servers = {server_}, .name = "risk"}) {
     example::declare_layouts(risk_);
     const tidecast::Write open =
-        tidecast::Write().absent(key()).put_fields(key(), {{"limit", kLimit}, {"committed", 0}});
+        tidecast::Write().absent(key()).put_fields(key(), {{"limit", kLimit}, {"exposure", 0}});
     expect(bool(risk_.write(open)), "choose an account that does not exist yet");
     for (std::size_t at = 0; at < kGateways; ++at) gateways_[at] = start(at);
   }
@@ -85,7 +86,8 @@ class Day {
  private:
   std::string key() const { return "account:" + account_; }
   std::unique_ptr<Gateway> start(std::size_t at) const {
-    return std::make_unique<Gateway>(server_, table_, account_, "gateway-" + std::to_string(at), kSlice);
+    return std::make_unique<Gateway>(server_, table_, account_, "gateway-" + std::to_string(at), kSlice,
+                                     kPatience);
   }
 
   // Each goes on until it has been refused ten times. It ends one order in four at once.
@@ -139,7 +141,7 @@ class Day {
 
   void await_local_node() {
     tidecast::Reader reader = tidecast::Reader::open(table_);
-    reader.set_patience(std::chrono::seconds(10));
+    reader.set_patience(kPatience);
     const std::string account = key();
     const std::array<tidecast::Field, 1> fields{{{account, "limit"}}};
     expect(bool(reader.read_fields_after(risk_.sequence(), fields)), "the local node does not serve");
@@ -148,7 +150,7 @@ class Day {
   void reconcile(const std::string& when) {
     for (const auto& gateway : gateways_) gateway->settle();
     const std::int64_t exposure = exchange_.exposure();
-    const tidecast::Outcome outcome = risk_.write(tidecast::Write().equals(key(), "committed", exposure));
+    const tidecast::Outcome outcome = risk_.write(tidecast::Write().equals(key(), "exposure", exposure));
     if (outcome.explanation) std::cerr << "The book has " << outcome.explanation->found.number << ".\n";
     expect(bool(outcome), "the book and the exchange differ");
     await_local_node();

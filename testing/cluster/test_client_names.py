@@ -192,8 +192,7 @@ def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab
             CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills")
         return lab.read(lab.primary(), "position:7:ES")[1]
 
-    # The first line was booked by a keeper that counted by its request numbers.
-    lab.client().call(*lab.client().once("keeper", 1), "PUTINT", "position:7:ES", 1)
+    lab.client().call(*lab.client().once("keeper", 1), "PUT", "other", "Another program had this name.")
     assert keep(3) == int64(3)
     lab.client().call("WRITE", "FORGET", "keeper")
     assert keep(3) == int64(3) and keep(5) == int64(5)

@@ -211,6 +211,7 @@ def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cp
 
 def test_the_tutorials_gateways_never_pass_the_limit_and_agree_with_the_exchange(start_lab, cpp):
     lab = start_lab(5, settings={"clients.patience": "20s"})
+    lab.client().declare(re.search("LAYOUT (.*)", (ROOT / "README.md").read_text())[1].replace("'", ""))
     day = run(cpp / "examples/build/trading_day", lab.address(5), lab.node(5)["table"], 7).stdout
     books = [(int(used), int(limit)) for used, limit in re.findall(r"agree on (\d+) of (\d+)", day)]
     assert len(books) == 4 and all(used <= limit for used, limit in books), day
@@ -228,8 +229,10 @@ def test_a_risk_check_adds_up_the_positions_that_the_keeper_books(start_lab, cpp
         input="7 a 600\n7 b -300\n70 a 5000\n")
     lab.converge(lab.client().call("PUTINT", "gross_limit:7", 1000))
     lab.read(5, "limit:7")
-    for node in (5, 4):
-        assert answers(node, "7 100\n7 101\n") == ["APPROVE", "BLOCK over the gross limit"]
+    assert answers(5, "7 100\n7 101\n") == ["APPROVE", "BLOCK over the gross limit"]
+    eventually(lambda: answers(4, "7 101\n") == ["BLOCK refused: no_pattern"])
+    lab.run("kill", 4)
+    assert answers(4, "7 100\n7 101\n") == ["APPROVE", "BLOCK over the gross limit"]
     lab.run("stop", 5)
     lab.run("start", 5, "--set=find.patterns=[]")
     lab.read(5, "limit:7")
