@@ -16,7 +16,7 @@ The late reader had found the dead run's label and no answer, and added a stand-
 
 ## Fix
 
-A reader that gets no answer takes the newest table if that is live. The source's thread also keeps tables that have let go before the live ones, which covers a thread that adds a real table just as its run ends.
+A reader that gets no answer takes the newest table if that is live. The source's thread also moves the last live table past those that have let go, which covers a thread that adds a real table just as its run ends.
 
 ## Test
 

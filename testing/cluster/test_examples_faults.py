@@ -28,8 +28,8 @@ def programs(tmp_path_factory):
     folder = tmp_path_factory.mktemp("examples")
     run("cmake", "--install", TIDECAST.parent / "clients/cpp", "--prefix", folder)
     for source in ("clients/examples/risk_check.cpp", "testing/cluster/clients/orders.cpp"):
-        run("g++", "-std=c++20", "-I", folder / "include", "-I", ROOT / "clients/examples", ROOT / source,
-            folder / "lib/libtidecast.a", "-lssl", "-lcrypto", "-o", folder / (ROOT / source).stem)
+        run("g++", "-std=c++20", "-I", folder / "include", ROOT / source, folder / "lib/libtidecast.a",
+            "-lssl", "-lcrypto", "-o", folder / (ROOT / source).stem)
     return folder
 
 

@@ -140,7 +140,8 @@ void Source::start() {
 void Source::watch() {
   std::unique_lock lock(mapping);
   // A thread that was held up may have added the table of a run that has ended.
-  std::ranges::stable_partition(tables_, &MappedTable::has_let_go);
+  const auto live = std::ranges::find(tables_.rbegin(), tables_.rend(), false, &MappedTable::has_let_go);
+  if (live != tables_.rend()) std::rotate(live.base() - 1, live.base(), tables_.end());
   newest_ = tables_.back().get();
   std::erase_if(tables_, [&](const auto& table) { return table.use_count() == 1 && table.get() != newest_; });
   std::vector<pollfd> ends{{.fd = stop_.get(), .events = POLLIN}};

@@ -2,7 +2,7 @@
 // account 7.
 #include <iostream>
 
-#include "gateway.hpp"
+#include "../../../clients/examples/gateway.hpp"
 
 int main(int argc, char** argv) try {
   if (argc != 5) return 2;
