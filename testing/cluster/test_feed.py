@@ -45,6 +45,26 @@ def refusal(client, *words):
     return eventually(ask)
 
 
+def test_a_crowd_comes_through_a_voters_disk_whatever_its_transfers_may_take(start_lab):
+    """K2143 and K2144. At that rate, one scan would take four minutes."""
+    lab = start_lab(4, settings={**STEADY, **SMALL_BUFFER, "catchup.bytes_per_second": "64KiB"})
+    numbers = lab.client().pipeline(("WRITE", "PUT", "filler", os.urandom(20_000), "PUT", f"m{at % 40}:", at)
+                                    for at in range(800))
+    crowd = {member: (lab.client(0), cursor_at(lab, numbers[member]), []) for member in range(40)}
+
+    def has_arrived():
+        behind = {member: each for member, each in crowd.items() if number_of(each[1]) < numbers[-1]}
+        for member, (client, cursor, _) in behind.items():
+            client.send("CHANGES", cursor, "PREFIX", f"m{member}:")
+        for member, (client, _, given) in behind.items():
+            if not isinstance(reply := client.receive(), ReplyError):
+                crowd[member] = client, reply[0], given + [write[0] for write in reply[2]]
+        return not behind
+
+    eventually(has_arrived)
+    assert [given for _, _, given in crowd.values()] == [numbers[member + 40::40] for member in crowd]
+
+
 @pytest.mark.parametrize("node", [0, 5])
 def test_a_stock_client_gets_whole_writes_by_prefix(lab, node):
     lab.read(node, "k")

@@ -24,8 +24,10 @@ void Consumer::begin(Request request, Instant now) {
     fail("ERR NEXT must follow a CHANGES with a cursor on this connection");
   }
   if (!request.filter.selects()) {
+    rider_.reset();
     subscription_.reset();
   } else if (!subscription_ || subscription_->filter() != request.filter) {
+    rider_.reset();
     subscription_ = std::make_unique<Sorter::Subscription>(desk_.sorter, request.filter, wake_);
   }
   pending_ = Pending{std::move(request), now};
@@ -102,23 +104,40 @@ void Consumer::start_at(Sequence after) {
 
 Consumer::Step Consumer::read(Instant now) {
   Pending& pending = *pending_;
-  if (ticket_ && !collect(now)) return Step::delivery;
-  if (!desk_.output.bytes().empty()) return Step::reply;
-  ticket_.reset();
-
-  if (pending.place) {
-    pending.after_reply = *pending.place;
-    const Tail::Reach reach = read_newest();
+  if (!ticket_ || collect(now)) {
     if (!desk_.output.bytes().empty()) return Step::reply;
-    pending.place = pending.after_reply;
-    pending.is_stuck &= reach == Tail::Reach::lacking;
-    if (reach == Tail::Reach::end) return Step::log;
-    if (pending.place->after > told_->place.after && now >= pending.began + kGrace) return Step::reply;
-    if (reach == Tail::Reach::more) return Step::turn;
+    ticket_.reset();
   }
+  if (pending.place && (!ticket_ || rider_)) {
+    if (const std::optional<Step> step = read_shared(now)) {
+      ticket_.reset();
+      return *step;
+    }
+  }
+  if (ticket_) return Step::delivery;
   if (now < pending.next_order) return Step::log;
   ticket_.emplace(desk_.service.first_loader(order()), order(), desk_.notify);
   return Step::delivery;
+}
+
+std::optional<Consumer::Step> Consumer::read_shared(Instant now) {
+  Pending& pending = *pending_;
+  pending.after_reply = *pending.place;
+  const Tail::Reach reach = read_newest();
+  bool is_carried = false;
+  if (reach != Tail::Reach::lacking) {
+    rider_.reset();
+  } else if (subscription_ && desk_.output.bytes().empty()) {
+    if (!rider_) rider_.emplace(desk_.convoy, pending.request.filter);
+    is_carried = desk_.convoy.carry(*rider_, pending.after_reply, desk_.output, now);
+  }
+  if (!desk_.output.bytes().empty()) return Step::reply;
+  pending.place = pending.after_reply;
+  pending.is_stuck &= reach == Tail::Reach::lacking && !is_carried;
+  if (reach == Tail::Reach::end) return Step::log;
+  if (pending.place->after > told_->place.after && now >= pending.began + kGrace) return Step::reply;
+  if (is_carried && desk_.convoy.awaits_page()) return Step::delivery;
+  return is_carried || reach == Tail::Reach::more ? std::optional(Step::turn) : std::nullopt;
 }
 
 Tail::Reach Consumer::read_newest() {

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "base/clock.hpp"
-#include "feed/service.hpp"
-#include "feed/sorter.hpp"
+#include "feed/convoy.hpp"
 
 namespace tidecast::feed {
 
@@ -24,11 +23,13 @@ struct Desk {
       : service(shared),
         tail(shared.source()),
         sorter(shared.source(), tail, limits),
+        convoy(shared, tail, limits, on_delivery),
         notify(std::move(on_delivery)) {}
 
   Service& service;
   Tail tail;
   Sorter sorter;
+  Convoy convoy;
   Output output;  // Lent to one consumer at a time.
   std::function<void()> notify;
 };
@@ -96,6 +97,8 @@ class Consumer {
   void give_up();
   void start_at(Sequence after);
   Step read(Instant now);
+  // Empty if it needs a page of its own.
+  std::optional<Step> read_shared(Instant now);
   Tail::Reach read_newest();
   Order order() const;
   // Scans the delivery, if it has come. False while a loader is still at work.
@@ -106,7 +109,8 @@ class Consumer {
   const std::function<void()> wake_;
   // It outlasts its request, so that the next finds its changes sorted out too.
   std::unique_ptr<Sorter::Subscription> subscription_;
-  std::optional<Bookmark> told_;  // What the client knows.
+  std::optional<Convoy::Rider> rider_;  // Likewise.
+  std::optional<Bookmark> told_;        // What the client knows.
   std::optional<Pending> pending_;
   std::optional<Loader::Ticket> ticket_;
 };

@@ -1,6 +1,5 @@
 #include "feed/disk_shelf.hpp"
 
-#include "base/start_thread.hpp"
 #include "wal/errors.hpp"
 
 namespace tidecast::feed {
@@ -11,7 +10,7 @@ constexpr std::size_t kMostBytesScanned = 32 << 20;  // For a time, while other 
 
 }  // namespace
 
-Delivery DiskShelf::fetch(const Order& order, const std::stop_token& stop) {
+Delivery DiskShelf::fetch(const Order& order) {
   const Ends ends = source_.ends();
   const Position end = std::min(ends.logged, ends.of(order.is_raw));
   if (end == Position{}) return {};
@@ -19,8 +18,6 @@ Delivery DiskShelf::fetch(const Order& order, const std::stop_token& stop) {
   std::optional<Page> page = read_on(order, end);
   if (!page) page = read_anew(order, end);
   if (!page) return {};
-  if (const Duration delay = throttle_.reserve(page->bytes().size(), Clock::now()); delay > Duration{})
-    sleep_unless_stopped(delay, stop);
   return std::move(*page);
 }
 

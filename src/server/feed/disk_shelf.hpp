@@ -3,7 +3,6 @@
 #include "disk/disk.hpp"
 #include "feed/loader.hpp"
 #include "feed/source.hpp"
-#include "transfer/throttle.hpp"
 
 namespace tidecast::feed {
 
@@ -11,11 +10,10 @@ namespace tidecast::feed {
 // no search, while no consumer owns a file or a buffer.
 class DiskShelf final : public Loader::Shelf {
  public:
-  DiskShelf(const Source& source, disk::Disk& disk, std::uint64_t bytes_per_second)
-      : source_(source), disk_(disk), throttle_(bytes_per_second) {}
+  DiskShelf(const Source& source, disk::Disk& disk) : source_(source), disk_(disk) {}
 
   // Nothing if the disk has yet to reach that place. Throws GONE.
-  Delivery fetch(const Order& order, const std::stop_token& stop) override;
+  Delivery fetch(const Order& order) override;
   void close() override { readers_.clear(); }
 
  private:
@@ -33,7 +31,6 @@ class DiskShelf final : public Loader::Shelf {
 
   const Source& source_;
   disk::Disk& disk_;
-  transfer::Throttle throttle_;
   std::vector<Reader> readers_;  // The last used comes last.
 };
 

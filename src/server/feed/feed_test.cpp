@@ -228,9 +228,68 @@ TEST_F(Feed, ConsumersOfARingThatIsBeingOverwrittenGetEachWriteOrGone) {
   }
 }
 
+// K2143. With little memory, passes drop their slower consumers.
+TEST(Convoy, ACrowdThatIsBehindGetsItsOwnChangesForAFewScansOfTheLog) {
+  constexpr std::size_t kCrowd = 200;
+  struct Member {
+    Member(Desk& desk, std::string wanted, std::uint64_t start)
+        : consumer(desk), prefix(std::move(wanted)), cursor(start) {}
+
+    Consumer consumer;
+    std::string prefix;
+    std::uint64_t cursor;
+    std::string given, expected;
+  };
+  for (const bool has_memory : {true, false}) {
+    TestLog log(64 << 20);
+    Desk desk(log.service, [] {}, has_memory ? Sorter::Limits{} : Sorter::Limits{1024, 8192, 0, 8192});
+    Random random(1);
+    std::deque<Member> crowd;
+    while (crowd.size() < kCrowd)
+      crowd.emplace_back(desk, fmt::format("m{}:", crowd.size() % 150), random.below(1500));
+    log.open_epoch(0);
+    std::set<Sequence> misfits;
+    const std::string filler(4000, 'f');
+    while (log.end.sequence.value < 6000) {
+      const std::string prefix = fmt::format("m{}:", random.below(150));
+      log.write({{"other"}}, filler);
+      log.write({{prefix}});
+      const std::uint64_t number = log.end.sequence.value;
+      const bool is_misfit = random.chance(0.01);
+      if (is_misfit) misfits.insert(log.end.sequence);
+      for (Member& each : crowd) {
+        if (each.prefix == prefix && number > each.cursor && !is_misfit)
+          each.expected += fmt::format("{} {}=v; ", number, prefix);
+      }
+    }
+    log.service.source().set_left_out(misfits);
+    log.acknowledge();
+
+    Instant now;
+    const auto is_behind = [&](const Member& each) { return each.cursor < log.end.sequence.value; };
+    for (std::uint64_t read = 0; std::ranges::any_of(crowd, is_behind); std::this_thread::yield()) {
+      // Time passes with the loader's work, so the machine's speed decides nothing.
+      if (const std::uint64_t total = log.service.counters().history_bytes; total > read)
+        now += std::chrono::nanoseconds(total - std::exchange(read, total));
+      for (Member& each : crowd) {
+        if (!is_behind(each)) continue;
+        if (!each.consumer.has_request()) each.consumer.begin({at(each.cursor), keys({each.prefix})}, now);
+        if (each.consumer.advance({now, log.end.sequence}, 512 << 10) != Consumer::Step::reply) continue;
+        each.cursor = each.consumer.finish().sequence.value;
+        each.given += describe(desk.output.bytes());
+      }
+    }
+    for (const Member& each : crowd) EXPECT_EQ(each.given, each.expected);
+    // By themselves they take 170 scans.
+    if (has_memory) {
+      EXPECT_LT(log.service.counters().history_bytes, 30 * log.end.position.value);
+    }
+  }
+}
+
 TEST(Loader, ServesThoseNearestToTheTailFirstButStarvesNobodyAndHoldsFewPages) {
   struct Shelf : Loader::Shelf {
-    Delivery fetch(const Order& order, const std::stop_token& /*stop*/) override {
+    Delivery fetch(const Order& order) override {
       if (served.empty()) {
         has_begun.count_down();
         all_have_asked.wait();

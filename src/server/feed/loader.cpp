@@ -23,7 +23,7 @@ Loader::Ticket::Ticket(Loader& loader, const Order& order, std::function<void()>
 Loader::Ticket::~Ticket() {
   const std::lock_guard lock(loader_.mutex_);
   if (is_delivered_) {
-    if (loader_.deliveries_-- == kMostDeliveries) loader_.has_work_.notify_one();
+    if (counts() && loader_.deliveries_-- == kMostDeliveries) loader_.has_work_.notify_one();
   } else if (loader_.served_ == this) {
     loader_.served_ = nullptr;
   } else {
@@ -41,12 +41,12 @@ void Loader::run(const std::stop_token& stop) {
     served_ = take_next();
     const Order order = served_->order_;
     lock.unlock();
-    Delivery delivery = fetch(order, stop);
+    Delivery delivery = fetch(order);
     lock.lock();
     if (Ticket* const ticket = std::exchange(served_, nullptr)) {
       ticket->delivery_ = std::move(delivery);
       ticket->is_delivered_ = true;
-      ++deliveries_;
+      deliveries_ += ticket->counts() ? 1 : 0;
       ticket->notify_();
     }
     if (has_work_.wait_for(lock, stop, kStaysOpen, has_work)) continue;
@@ -57,14 +57,17 @@ void Loader::run(const std::stop_token& stop) {
 }
 
 Loader::Ticket* Loader::take_next() {
-  const auto number = [](const Ticket* ticket) { return ticket->order_.place.after; };
-  Ticket* const next = ++turns_ % kTurnsPerFairOne == 0 ? line_.front() : std::ranges::max(line_, {}, number);
+  const auto rank = [](const Ticket* ticket) {
+    const Order& order = ticket->order_;
+    return std::tuple(order.is_for_convoy, !order.place.is_sure && !order.unix_ns, order.place.after);
+  };
+  Ticket* const next = ++turns_ % kTurnsPerFairOne == 0 ? line_.front() : std::ranges::max(line_, {}, rank);
   line_.erase(next->place_);
   return next;
 }
 
-Delivery Loader::fetch(const Order& order, const std::stop_token& stop) try {
-  Delivery delivery = shelf_->fetch(order, stop);
+Delivery Loader::fetch(const Order& order) try {
+  Delivery delivery = shelf_->fetch(order);
   if (auto* page = std::get_if<Page>(&delivery); page && order.needs_index) page->decode();
   return delivery;
 } catch (const std::runtime_error& error) {

@@ -19,6 +19,7 @@ struct Order {
   bool is_raw = false;
   bool needs_index = false;
   std::size_t bytes = 0;  // About how much of the log to read.
+  bool is_for_convoy = false;
 };
 
 // Nothing, a page, a time's number, or the error for the client.
@@ -28,7 +29,8 @@ using Delivery = std::variant<std::monostate, Page, Sequence, Error>;
 // number of consumers take little memory.
 //
 // With equal shares, a crowd would each get less than is being written, and none would ever reach the tail.
-// So those nearest to it come first, and only every fourth turn goes to whoever has waited longest.
+// So convoys come first, then those who need one page before they can join one, and then those nearest to the
+// tail. Only every fourth turn goes to whoever has waited longest.
 class Loader {
  public:
   // Part of the log, as one loader reads it.
@@ -36,7 +38,7 @@ class Loader {
    public:
     virtual ~Shelf() = default;
     // May throw an Error for the client.
-    virtual Delivery fetch(const Order& order, const std::stop_token& stop) = 0;
+    virtual Delivery fetch(const Order& order) = 0;
     // No order has come for some seconds.
     virtual void close() {}
   };
@@ -56,6 +58,9 @@ class Loader {
    private:
     friend Loader;
 
+    // A thread has one convoy, whose consumers may all have stalled.
+    bool counts() const { return !order_.is_for_convoy; }
+
     Loader& loader_;
     const Order order_;
     const std::function<void()> notify_;
@@ -69,7 +74,7 @@ class Loader {
  private:
   void run(const std::stop_token& stop);
   Ticket* take_next();
-  Delivery fetch(const Order& order, const std::stop_token& stop);
+  Delivery fetch(const Order& order);
 
   const std::unique_ptr<Shelf> shelf_;
   std::mutex mutex_;  // For the next four. Never held while reading.

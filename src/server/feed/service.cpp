@@ -9,7 +9,7 @@ class RingShelf final : public Loader::Shelf {
  public:
   RingShelf(const Source& source, bool is_last) : source_(source), is_last_(is_last) {}
 
-  Delivery fetch(const Order& order, const std::stop_token& /*stop*/) override {
+  Delivery fetch(const Order& order) override {
     const Position end = source_.ends().of(order.is_raw);
     if (order.unix_ns) {
       if (const auto found = source_.find_time(*order.unix_ns, end)) return *found;
@@ -28,12 +28,11 @@ class RingShelf final : public Loader::Shelf {
 
 }  // namespace
 
-Service::Service(const log::Ring& ring, disk::Disk* disk, std::span<const int> cores,
-                 std::uint64_t bytes_per_second)
+Service::Service(const log::Ring& ring, disk::Disk* disk, std::span<const int> cores)
     : source_(ring), from_ring_(std::make_unique<RingShelf>(source_, !disk), cores) {
   if (!disk) return;
-  from_disk_ = std::make_unique<Loader>(std::make_unique<DiskShelf>(source_, *disk, bytes_per_second), cores);
-  from_disk_raw_ = std::make_unique<Loader>(std::make_unique<DiskShelf>(source_, *disk, INT64_MAX), cores);
+  from_disk_ = std::make_unique<Loader>(std::make_unique<DiskShelf>(source_, *disk), cores);
+  from_disk_raw_ = std::make_unique<Loader>(std::make_unique<DiskShelf>(source_, *disk), cores);
 }
 
 // Only the whole log shows where a time first occurs, and has the records without numbers that a restart left

@@ -20,10 +20,8 @@ class Service {
     std::atomic<std::uint64_t> refusals{0};
   };
 
-  // `disk` is null on a plain replica. Consumers of decoded writes read it at no more than that rate
-  // together.
-  Service(const log::Ring& ring, disk::Disk* disk, std::span<const int> cores,
-          std::uint64_t bytes_per_second);
+  // `disk` is null on a plain replica.
+  Service(const log::Ring& ring, disk::Disk* disk, std::span<const int> cores);
 
   Source& source() { return source_; }
   Counters& counters() { return counters_; }

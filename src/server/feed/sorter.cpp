@@ -91,9 +91,16 @@ void Sorter::offer_start(const Spot& spot) {
 void Sorter::catch_up() try {
   if (!lags()) return;
   const std::optional<Page> page = source_.read(end_->position, tail_.ends().sound, kTurnBytes);
-  if (!page || page->start().sequence != end_->sequence) return stop();
-  sort(*page);
-  end_ = page->end();
+  page ? extend(*page) : stop();
+} catch (const Error&) {
+  stop();
+}
+
+void Sorter::extend(const Page& page) try {
+  if (!end_ || page.start().position != end_->position || page.start().sequence != end_->sequence)
+    return stop();
+  sort(page);
+  end_ = page.end();
   const std::size_t most =
       std::min(limits_.least_bytes + topic_count_ * limits_.bytes_per_topic, limits_.most_bytes);
   while (memory_ > most) drop_oldest(1);
@@ -142,14 +149,16 @@ std::uint64_t Sorter::keep(std::int64_t unix_us, const writes::Change& change) {
   return address;
 }
 
+bool Sorter::has_all_after(const Subscription& subscription, Sequence write) const {
+  return end_ &&
+         std::ranges::all_of(subscription.topics_, [&](const Topic* topic) { return topic->since <= write; });
+}
+
 // A consumer that is further on than the end helps the sorter to reach it, and scans for itself meanwhile.
 Tail::Reach Sorter::take(Subscription& subscription, Place& place, Output& output) {
   using enum Tail::Reach;
   subscription.is_asleep_ = false;
-  const auto has_all_after_place = [&] {
-    return end_ && std::ranges::all_of(subscription.topics_,
-                                       [&](const Topic* topic) { return topic->since <= place.after; });
-  };
+  const auto has_all_after_place = [&] { return has_all_after(subscription, place.after); };
   if (!place.is_sure || !has_all_after_place()) return lacking;
   if (place.after > end_->sequence) {
     catch_up();

@@ -61,6 +61,15 @@ class Sorter {
   // Frees the changes, unless one was added since the last call.
   void tidy();
 
+  // The parts of those, for a convoy, which brings its own pages.
+  const std::optional<Spot>& end() const { return end_; }
+  // Stops, unless the page begins at the end and is sound.
+  void extend(const Page& page);
+  bool has_all_after(const Subscription& subscription, Sequence write) const;
+  // For a place that is sure, is not past the end, and after which it has all.
+  void give(const Subscription& subscription, Place& place, Output& output) const;
+  void stop();
+
  private:
   class Handler;
 
@@ -88,9 +97,7 @@ class Sorter {
   void sort(const Page& page);
   void add(Sequence write, std::int64_t unix_us, const writes::Change& change);
   std::uint64_t keep(std::int64_t unix_us, const writes::Change& change);
-  void give(const Subscription& subscription, Place& place, Output& output) const;
   void drop_oldest(std::size_t segments);
-  void stop();
 
   const Source& source_;
   const Tail& tail_;

@@ -10,7 +10,7 @@ class TestLog {
  public:
   static constexpr ClusterId kBook{0xb00c};
 
-  explicit TestLog(std::size_t bytes = 4096) : ring(bytes), service(ring, nullptr, {}, 1) {
+  explicit TestLog(std::size_t bytes = 4096) : ring(bytes), service(ring, nullptr, {}) {
     service.source().set_book(kBook);
   }
 

@@ -24,7 +24,7 @@ class Front final : public resp::Backend {
         bulletin_(bulletin),
         bell_(bell),
         site_link_(site_link),
-        changes_(machine.ring(), machine.disk(), config.background_cores, config.catchup.bytes_per_second) {}
+        changes_(machine.ring(), machine.disk(), config.background_cores) {}
 
   // They exist only once the client port does.
   void report(const Secrets& secrets) { secrets_ = &secrets; }

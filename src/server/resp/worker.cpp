@@ -254,6 +254,7 @@ void Worker::keep_house() {
   for (Connection& connection : for_event_) connection.look_for_progress();
   context_.desk.tail.tidy();
   context_.desk.sorter.tidy();
+  context_.desk.convoy.tidy();
   evict_hoarders();
 }
 
