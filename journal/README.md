@@ -140,6 +140,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [change-feed.md](change-feed.md) | How does any node give many consumers the acknowledged writes, at no cost to writers? |
 | [mirrors.md](mirrors.md) | How do four languages get whole values, a bounded mirror and a wait, from one copy of the logic? |
 | [sorting-changes.md](sorting-changes.md) | How do a thousand consumers of separate prefixes keep up with one node? |
+| [convoys-of-consumers.md](convoys-of-consumers.md) | How does a crowd of consumers that is behind catch up? |
 | [mirror-readers.md](mirror-readers.md) | How do threads read a changing mirror without a lock? |
 | [shared-exports.md](shared-exports.md) | How do many mirrors of a few keys start without copying the table? |
 | [groups.md](groups.md) | How does a node return all of an account's positions at one number, and never lack one? |

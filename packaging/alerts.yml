@@ -125,11 +125,13 @@ groups:
           summary: An import is unfinished, so reads and guards of missing keys are refused. If it has stopped, run it again.
 
       - alert: TidecastTableNearlyFull
-        expr: max(tidecast_memory_used / tidecast_memory_capacity) > 0.9
+        expr: >
+          max(tidecast_memory_used / tidecast_memory_capacity) > 0.9
+            or max(tidecast_memory_used / tidecast_memory_limit) > 0.96
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: The table is over 90% full. When it is full, writes that grow it are refused.
+          summary: The table is over 90% full, or nearly as full as a user's keep_free allows. Writes that grow it will then be refused.
 
       - alert: TidecastArchiveBehind
         expr: >

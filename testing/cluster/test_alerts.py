@@ -75,6 +75,7 @@ FAULTS = [
     ("StateDiverged", {"hash_mismatches_total": f"0 1+0x{STEPS}"}),
     ("ImportUnfinished", {"importing": steady(1)}),
     ("TableNearlyFull", {"memory_used": steady(91)}),
+    ("TableNearlyFull", {"memory_limit": steady(82)}),
     ("ArchiveBehind", {"archived_seq" + ARCHIVE: steady(1)}),
     ("ArchiveBehind", {"archived_seq" + ARCHIVE: None, "up" + ARCHIVE: steady(0)}),
     ("ArchiveGap", {"archive_gap_timestamp_seconds" + ARCHIVE: steady(60)}),

@@ -1,12 +1,14 @@
 """A user with `keep_free` cannot fill the table for the others."""
 import itertools
+import json
 
 import pytest
 import redis
 
+from harness import eventually, tidecast
 from resp_client import ticketed
 from test_audit import connect  # noqa: F401 (fixture)
-from test_secured_commands import lab  # noqa: F401 (fixture)
+from test_secured_commands import lab, login  # noqa: F401 (fixtures)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixture)
 
 
@@ -51,3 +53,34 @@ def test_a_leak_of_keys_and_names_leaves_the_share_to_others(connect):  # noqa: 
         leaky.execute_command(*ticketed(leaky, "PUT", "tag:new", "x"))
     leaky.execute_command("AUTH", "desk", SECRETS["desk"])
     leaky.execute_command(*ticketed(leaky, "PUT", "tag:new", "x"))
+
+
+def test_status_warns_before_that_user_is_refused(connect, login):  # noqa: F811
+    """K2176."""
+    def warns():
+        report = json.loads(tidecast("status", "--json", *login("ops"), check=False).stdout)
+        return any("keep_free" in warning for warning in report["warnings"])
+
+    leaky = connect("leaky")
+    assert not warns()
+    for number in range(10_000):
+        if (info := leaky.info())["memory_used"] > 0.97 * info["memory_limit"]:
+            break
+        leaky.execute_command(*ticketed(leaky, "PUT", f"order:{number}", bytes(100_000)))
+    eventually(warns)
+    with pytest.raises(redis.ResponseError, match="FULL.*keep_free=25%"):
+        for number in range(20):
+            leaky.execute_command(*ticketed(leaky, "PUT", f"late:{number}", bytes(200_000)))
+
+
+def test_no_other_login_takes_the_room_of_a_kill_switch(connect, login):  # noqa: F811
+    """K2184. The records of known names are in sequencer_test.cpp."""
+    desk, ops = connect("desk"), connect("ops")
+    send_until_full(desk, lambda number: ticketed(desk, "PUT", f"order:{number}", bytes(100_000)), 20)
+    send_until_full(desk, lambda number: ticketed(desk, "PUT", f"tag:{number}", "x"), 200)
+    send_until_full(desk, lambda number: ("CLAIM", f"gateway-{number}"), 200)
+    assert desk.info()["memory_used"] > desk.info()["memory_capacity"] * 15 / 16
+
+    tidecast("write", *login("ops"), "PUT", "halt:all", "yes")
+    taken = send_until_full(ops, lambda number: ticketed(ops, "PUT", f"halt:{number}", "yes"), 200)
+    assert 200 < taken < 4000, "the rest is for records of names"

@@ -15,6 +15,8 @@ using State = NodeStatus::State;
 
 constexpr std::uint64_t kLeastRepairsToBlame = 20;
 constexpr std::uint64_t kNearlyFullPercent = 90;
+// Of what the most limited user may fill. With no keep_free, that is no sooner than the above.
+constexpr std::uint64_t kNearLimitPercent = 96;
 // Well under the second for which a hang may go unreported, and well over any healthy sync.
 constexpr std::uint64_t kStalledMs = 500;
 // A busy host alone costs a healthy node up to 1%.
@@ -213,8 +215,14 @@ std::vector<std::string> warnings(const Survey& survey) {
   add_nodes_warnings(survey, found);
   warn_of_dead_networks(survey, found);
   warn_of_lossy_networks(survey, found);
-  if (survey.memory_used * 100 >= survey.memory_capacity * kNearlyFullPercent)
+  if (survey.memory_used * 100 >= survey.memory_capacity * kNearlyFullPercent) {
     found.emplace_back("The table is nearly full: writes that grow it will get FULL.");
+  } else if (survey.memory_limit > 0 && survey.memory_used * 100 >= survey.memory_limit * kNearLimitPercent) {
+    found.push_back(
+        fmt::format("The table is nearly full for a user with keep_free: its writes that grow it get FULL at "
+                    "{}% of the capacity.",
+                    survey.memory_limit * 100 / survey.memory_capacity));
+  }
   if (survey.other_version_frames > 0)
     found.push_back(fmt::format("Node {} has ignored {} frames from an incompatible version.", survey.asked,
                                 survey.other_version_frames));

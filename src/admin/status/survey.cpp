@@ -180,6 +180,7 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .keys = info.number("keys"),
                 .memory_used = info.number("memory_used"),
                 .memory_capacity = info.number("memory_capacity"),
+                .memory_limit = info.number("memory_limit"),
                 .format = info.number("format"),
                 .log_bytes = info.number("log_bytes"),
                 .log_lasts_ms = info.number("log_lasts_ms"),

@@ -71,6 +71,7 @@ struct Survey {
   std::uint64_t keys = 0;
   std::uint64_t memory_used = 0;
   std::uint64_t memory_capacity = 0;
+  std::uint64_t memory_limit = 0;  // Nodes before 0.10.0 give none.
   std::uint64_t format = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t log_lasts_ms = 0;  // At the last minute's rate. Zero if that wrote nothing.

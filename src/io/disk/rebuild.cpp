@@ -128,7 +128,7 @@ ClusterId book_at(const log::Point& point, StoredLog& old, Epoch newest, Cluster
 // names.
 void expect_room(const SpillingTable& table, std::uint64_t memory, std::uint64_t backups_memory) {
   const writes::Room room(memory);
-  if (table.used() <= (memory < backups_memory ? room.values : room.known_names)) return;
+  if (table.used() <= (memory < backups_memory ? room.values : room.known_names + room.for_admins)) return;
   const std::uint64_t kept = std::min(table.used() / 15 + 1, writes::Room::kMostKept);
   fail("the book takes {} bytes, which a `memory` of {} has no room for: give --memory {} or more",
        table.used(), memory, table.used() + kept);

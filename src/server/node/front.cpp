@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "disk/backup_stream.hpp"
+#include "writes/room.hpp"
 
 namespace tidecast::node {
 namespace {
@@ -47,7 +48,10 @@ resp::Fields Front::info() {
        {"snapshots_running", machine_.donor().snapshots_running()},
        {"snapshots_given", machine_.donor().snapshots_given()},
        {"logs_given", machine_.donor().logs_given()}});
-  if (const Secrets* secrets = secrets_) add(fields, secrets->info());
+  const Secrets* const secrets = secrets_;
+  if (secrets) add(fields, secrets->info());
+  const writes::Room least = writes::Room(latest.capacity).leaving(secrets ? secrets->most_keep_free() : 0);
+  add(fields, {{"memory_limit", least.values}});
   if (site_link_) add(fields, site_link_->info());
   if (latest.disk) {
     const disk::Disk::Statistics& statistics = *latest.disk;

@@ -28,6 +28,10 @@ class Secrets {
   std::uint32_t users() const { return users_; }
 
   // Any thread.
+  std::uint8_t most_keep_free() const {
+    const auto credentials = credentials_.get();
+    return credentials->passwords ? credentials->passwords->most_keep_free() : 0;
+  }
   resp::Fields info() const;
 
  private:

@@ -42,6 +42,7 @@ bool Session::log_in(std::string_view user, std::string_view password) {
   password_ = password;
   scope_ = passwords->scope_of(user);
   writer_.keep_free = scope_.keep_free;
+  writer_.is_admin = role == Role::admin;
   const std::string deed = fmt::format("user {} logged in", quote(user));
   context_.services.audit.record(Audit::Level::info, deed + " from " + peer_.to_string(), deed, peer_);
   return true;
@@ -62,6 +63,7 @@ bool Session::renew_role() {
   if (password_.empty()) return true;
   const Passwords& passwords = context_.credentials->passwords.value();
   const Role role = passwords.check(writer_.user, password_);
+  writer_.is_admin = role == Role::admin;
   return std::exchange(role_, role) <= role && role != Role::none &&
          scope_ == passwords.scope_of(writer_.user);
 }

@@ -221,6 +221,12 @@ std::uint32_t Passwords::fingerprint() const {
   return std::stoul(digest.substr(0, 2 * sizeof(std::uint32_t)), nullptr, 16) | 1;
 }
 
+std::uint8_t Passwords::most_keep_free() const {
+  std::uint8_t most = 0;
+  for (const auto& [name, user] : users_) most = std::max(most, user.scope.keep_free);
+  return most;
+}
+
 Role Passwords::role_of(std::string_view user) const {
   const auto found = users_.find(user);
   return found == users_.end() ? Role::none : found->second.role;

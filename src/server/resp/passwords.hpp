@@ -51,6 +51,7 @@ class Passwords {
   Role role_of(std::string_view user) const;
   // Of a user who exists.
   const Scope& scope_of(std::string_view user) const { return users_.find(user)->second.scope; }
+  std::uint8_t most_keep_free() const;
   // The same for two files with the same lines, in any order and whatever their comments. Never zero.
   std::uint32_t fingerprint() const;
 

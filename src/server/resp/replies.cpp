@@ -23,7 +23,10 @@ std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& b
       return fmt::format("GUARD {} {}{}", outcome.clause, name(outcome.reason),
                          numbers_guards ? fmt::format(" {}", batch.decided_at.value) : "");
     case writes::Status::out_of_order: return fmt::format("OUTOFORDER {}", outcome.number);
-    case writes::Status::full: return "FULL the table has no room for this write";
+    case writes::Status::full:
+      if (batch.keep_free == 0) return "FULL the table has no room for this write";
+      return fmt::format("FULL the table has no room for this write, beside this user's keep_free={}%",
+                         batch.keep_free);
     case writes::Status::different_body: return "ERR this ONCE number was used for a different write";
     case writes::Status::outdated:
     case writes::Status::outdated_in_doubt:
