@@ -13,6 +13,7 @@ namespace {
 
 constexpr ClusterId kCluster{7};
 constexpr std::uint64_t kRecordWrites = 100;
+constexpr std::size_t kMostPutAgain = 4096;  // Larger values are only patched, evenly.
 
 std::string key_of(std::uint64_t number) { return fmt::format("a:{:02}:{:09}", number % 100, number); }
 
@@ -23,7 +24,8 @@ void make(const std::filesystem::path& folder, std::uint64_t keys, std::size_t v
     Buffer requests;
     for (std::uint64_t i = 0; i < count; ++i) {
       encode(i, requests);
-      if ((i + 1) % kRecordWrites == 0 || i + 1 == count) book.write_record(std::exchange(requests, {}));
+      if ((i + 1) % kRecordWrites == 0 || i + 1 == count || requests.size() > 512 << 10)
+        book.write_record(std::exchange(requests, {}));
     }
   };
   book.open_epoch(1);
@@ -48,6 +50,11 @@ void make(const std::filesystem::path& folder, std::uint64_t keys, std::size_t v
   Random random(1);
   const auto any_key = [&] { return key_of(random.below(random.chance(0.5) ? keys / 1000 + 1 : keys)); };
   write(writes, [&](std::uint64_t, Buffer& to) {
+    if (value_bytes > kMostPutAgain) {
+      writes::encode_write(
+          std::array{writes::Clause{writes::Verb::patch, key_of(random.below(keys)), book.text(8)}}, to);
+      return;
+    }
     writes::encode_write(std::array{writes::Clause{writes::Verb::patch, any_key(), book.text(8)},
                                     writes::Clause{writes::Verb::patch, any_key(), book.text(8), 8},
                                     writes::Clause{writes::Verb::put, any_key(), book.text(value_bytes)}},
