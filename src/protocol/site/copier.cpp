@@ -12,7 +12,7 @@ bool Copier::lacks_capacity(const log::Record& record) {
   } else if (record.header.kind == RecordKind::site) {
     needed_ = load<log::Site>(record.body.data()).capacity;
   }
-  return needed_capacity() > 0;
+  return needed_ > end_.capacity;
 }
 
 std::optional<log::Record> Copier::translate(const log::Record& record) {

@@ -14,8 +14,8 @@ class Copier {
   bool lacks_capacity(const log::Record& record);
   // The same for a rise whose record may lie before the copy's end.
   void need(std::uint64_t capacity) { needed_ = std::max(needed_, capacity); }
-  // Zero unless it is waiting so.
-  std::uint64_t needed_capacity() const { return needed_ > end_.capacity ? needed_ : 0; }
+  // Zero unless it is waiting for an operator. A new site logs its first capacity by itself.
+  std::uint64_t needed_capacity() const { return needed_ > end_.capacity && end_.capacity > 0 ? needed_ : 0; }
   // The kind, count and body to log in that record's place, if any. Valid until the next call. Throws an
   // Error unless the record belongs to this log's history.
   std::optional<log::Record> translate(const log::Record& record);
