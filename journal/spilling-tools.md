@@ -36,6 +36,6 @@ An export from a lab took 65 MiB in place of 77 for 130,000 keys, and 131 in pla
 
 ## The price
 
-**A large restore takes two to three times as long**, on one thread. Every entry passes through the small table and the file, and each cold key that the log touches costs a system call. If the page cache cannot hold the file, each also waits for the disk. That was not measured, and nothing reads ahead.
+**A large restore takes two to three times as long**, on one thread. Every entry passes through the small table and the file, and each cold key that the log touches costs a system call. If the page cache cannot hold the file, each also waits for the disk. That was not measured, and nothing reads ahead. Small patches of large values took [far longer](bugs/K2146-roll-forward-crawls-on-large-values.md), until they were put off.
 
 At first the index's slots were fetched a whole block ahead, and its searches took 34% of a restore's time. Bursts of 16 and a lower load brought the same functions to under 5%, though part of that wait moved into their callers. On that machine the whole gain was within the noise.
