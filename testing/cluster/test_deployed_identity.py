@@ -52,6 +52,7 @@ def test_an_empty_replica_follows_a_restore_only_once_configure_has_its_id(deplo
     assert f"begins with {live[:8]}" in cluster.configure().stderr
     redeploy(cluster, VOTERS)
     assert cluster.id() == restored and cluster.warns(f"--cluster {restored}")
+    assert cluster.warns("restart the voters")
 
     cluster.configure("--cluster", restored)
     assert f"begins with {restored}" in cluster.configure().stderr

@@ -159,8 +159,9 @@ std::optional<std::string> Membership::prefix_warning() const {
   if (!is_member_ || context_.settings.cluster || fits_prefix(cluster_)) return std::nullopt;
   return fmt::format(
       "this is cluster {0}, but `cluster_prefix` is {1}, so a new node with these settings would not join "
-      "it. "
-      "Unless this is a drill, run `tidecast configure` with `--cluster {0}`, and deploy the settings",
+      "it. Unless this is a drill, run `tidecast configure` with `--cluster {0}`, deploy the settings, and "
+      "restart "
+      "the voters one at a time, since a node reads this setting only as it starts",
       to_string(cluster_), context_.settings.cluster_prefix);
 }
 
