@@ -46,9 +46,8 @@ def load(folder: Path, server: str, accounts: int) -> None:
             value = (number + (3 * number + 1 << 64)).to_bytes(400, "little")
             book.write(f"account:{number},{base64.b64encode(value).decode()}\n")
     tidecast("import", "--server", server, book.name, "--bytes", os.path.getsize(book.name))
-    adopt = "import sys, tidecast; tidecast.Client([sys.argv[1]], timeout=60).adopt('account:?', sys.argv[2])"
-    subprocess.check_call([sys.executable, "-B", "-c", adopt, server,
-                           "number INT limit INT used INT rest BYTES 376"])
+    tidecast("layout", "declare", "--server", server, "--adopt", "--accept-suspects",
+             "account:? number INT limit INT used INT rest BYTES 376")
     ranks = random.choices(range(accounts), [(rank + 1) ** -0.99 for rank in range(accounts)], k=DRAWS)
     (folder / "plan").write_text("".join(f"{rank * 7919 % accounts}\n" for rank in ranks))
 

@@ -86,9 +86,10 @@ class Client : public ReadForms<Client> {
   // Throws std::runtime_error with the node's refusal, as when such keys exist already. The node scans its
   // table first, which must take less than `timeout`.
   SequenceNumber declare(std::string_view pattern, std::string_view fields);
-  // The same over keys that exist, if all their values fit. Audit those first, with `tidecast layout check`.
+  // The same over keys that exist, if `tidecast layout check` would find nothing wrong with them.
   SequenceNumber adopt(std::string_view pattern, std::string_view fields);
-  // Only while no key matches.
+  // Only while no key matches. It needs the client's name, and takes that as a write does. All three throw as
+  // last_outcome() does once the client is fenced or has lost a write.
   SequenceNumber drop_layout(std::string_view pattern);
   // The active layouts, each as its pattern and fields. It is a read, which throws Discarded in place of that
   // one refusal, and Unavailable for any other.

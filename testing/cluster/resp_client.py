@@ -186,8 +186,19 @@ class Client:
         return replies
 
     def declare(self, *layouts):
-        """Each is the words of one LAYOUT, as in "limit:? INT". Returns the last one's number."""
-        return [self.call("LAYOUT", *layout.split()) for layout in layouts][-1]
+        """Each is the words of one LAYOUT, as in "limit:? INT". Returns the last one's number.
+
+        A drop, and any change after one, goes as LAYOUTAFTER."""
+        return [self._declare(layout.split()) for layout in layouts][-1]
+
+    def _declare(self, words):
+        try:
+            return self.call("LAYOUT", *words)
+        except ReplyError as error:
+            if "in LAYOUTAFTER" not in str(error):
+                raise
+        kind = [] if words[0] in ("ADOPT", "DROP") else ["DECLARE"]
+        return self.call("LAYOUTAFTER", self.own(self.call("LAYOUTS")[0]), *kind, *words)
 
     def claim_of(self, name):
         """The claim that holds the name, which it makes if there is none."""

@@ -44,7 +44,7 @@ def test_only_a_user_who_may_change_all_its_keys_may_declare_a_layout(lab, conne
     for allowed in ("LAYOUT exposure:?:* INT", "LAYOUT order:1 INT", "LAYOUT limit:? INT"):
         gateway.execute_command(allowed)
     for client, command in [(gateway, "LAYOUT acct:? INT"), (gateway, "LAYOUT exposures:? INT"),
-                            (gateway, "LAYOUT DROP limit:?"), (branch, "LAYOUT limit:? INT")]:
+                            (gateway, "LAYOUTAFTER 0 DROP limit:?"), (branch, "LAYOUT limit:? INT")]:
         with pytest.raises(redis.exceptions.NoPermissionError):
             client.execute_command(command)
     assert len(branch.execute_command("LAYOUTS")) == 4
@@ -167,3 +167,12 @@ def test_a_reader_exports_a_prefix_at_one_number_while_it_changes(connect, login
     finally:
         stopping.set()
         writer.join()
+
+
+def test_a_limited_user_leaves_room_for_the_layouts_of_others(connect):
+    gateway, fields = connect("gateway"), [word for field in range(256) for word in (f"f{field:063}", "INT")]
+    with pytest.raises(redis.exceptions.NoPermissionError, match="may not take the cluster past"):
+        for kind in range(20):
+            gateway.execute_command("LAYOUT", f"order:{kind}:?", *fields)
+    connect("desk").execute_command("LAYOUT", "limit:?", *fields)
+    gateway.execute_command("LAYOUTAFTER 0 DROP order:0:?")

@@ -140,7 +140,8 @@ def test_a_book_of_0_8_is_checked_mended_and_declared(lab, tmp_path):
     assert "limit:9" in refusal(lab, "layout", "declare", "--adopt", *layouts)
     lab.converge(lab.client().call("REMOVE", "limit:9"))
     assert on(lab, "layout", "check", *layouts, check=False).returncode == 3
-    declare(lab, "--adopt", *layouts)
+    assert "--accept-suspects" in refusal(lab, "layout", "declare", "--adopt", *layouts)
+    declare(lab, "--adopt", "--accept-suspects", *layouts)
     client = lab.client()
     lab.converge(client.call("WRITE", "PUTINT", "limit:7", 1000, "PUTINT", "limit:8", 150,
                              "PATCHINT", "account:3", "limit", 1000))
@@ -156,7 +157,7 @@ def test_an_export_of_0_8_is_imported_before_its_layouts_are_declared(lab, tmp_p
     assert "before you declare" in refusal(lab, "import", tmp_path / "book.jsonl")
     on(lab, "layout", "drop", "account:?")
     on(lab, "import", tmp_path / "book.jsonl")
-    declare(lab, "--adopt", ACCOUNT)
+    declare(lab, "--adopt", "--accept-suspects", ACCOUNT)
     assert '"fields":{"limit":100,"state":"open"}' in on(lab, "export", "-").stdout
 
 
@@ -217,3 +218,20 @@ def test_lost_writes_have_named_fields(start_sites):  # noqa: F811
     survivors = [f"--survivor={voter}={old.node(voter)['data']}" for voter in range(3)]
     old.run("kill", "all")
     assert named in tidecast("site", "lost", "--kept", kept, *survivors).stdout
+
+
+def test_the_check_and_the_adoption_agree(lab):
+    client = lab.client()
+    for kind, (layouts, stored, status) in enumerate([
+            (["INT"], b"500k\0\0\0\0", 3), (["INT"], b"$1000\0\0\0", 3), (["INT"], b"\0\0zD\0\0\0\0", 3),
+            (["INT"], int64(5_000_000), 0), (["a INT", "a INT b INT"], int64(1000, 250), 2),
+            (["a INT", "a INT b INT"], int64(1000), 0)]):
+        layouts = [f"kind{kind}:? {fields}" for fields in layouts]
+        client.call("PUT", f"kind{kind}:1", int64(70_000))
+        lab.converge(client.call("PUT", f"kind{kind}:2", stored))
+        assert on(lab, "layout", "check", *layouts, check=False).returncode == status, stored
+        assert on(lab, "layout", "declare", "--adopt", *layouts, check=False).returncode == (status != 0), stored
+    for command in ("check", "declare"):
+        assert "only gain fields" in refusal(lab, "layout", command, "new:? a INT b INT", "new:? a INT")
+        assert "needs a size" in refusal(lab, "layout", command, "new:? a INT", "new:? a INT b TEXT")
+    assert "new" not in on(lab, "layout", "show").stdout

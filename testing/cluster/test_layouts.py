@@ -153,7 +153,7 @@ def test_keys_that_exist_must_be_adopted_and_fit(lab):
     client.declare("ADOPT " + ACCOUNT)
     client.call(*words("WRITE ATMOSTKEY account:1 exposure account:1 limit"))
 
-    assert "has no keys" in refusal(client, "LAYOUT", "DROP", "account:?")
+    assert "has no keys" in refusal(client, "LAYOUTAFTER", 0, "DROP", "account:?")
     client.call(*words("WRITE REMOVE account:1 REMOVE account:2"))
     client.declare("DROP account:?", "DROP account:?")
     assert layouts(client) == []

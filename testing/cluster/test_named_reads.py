@@ -166,9 +166,9 @@ def test_a_feed_gives_whole_characters_and_passes_halves_of_them(writer, plain):
 def test_no_layout_that_was_dropped_stops_a_feed(writer, plain):
     """K2186. Earlier releases took a pattern that is not UTF-8, so this may be refused."""
     cursor = writer.call("CHANGES", "NOW")[0]
-    writer.pipeline([("LAYOUT", b"caf\xe9:?", "INT"), ("LAYOUT", "DROP", b"caf\xe9:?")])
+    writer.pipeline([("LAYOUT", b"caf\xe9:?", "INT"), ("LAYOUTAFTER", 0, "DROP", b"caf\xe9:?")])
     writer.declare("old INT")
-    writer.pipeline([("PUTINT", "old", 100), ("REMOVE", "old"), ("LAYOUT", "DROP", "old")])
+    writer.pipeline([("PUTINT", "old", 100), ("REMOVE", "old"), ("LAYOUTAFTER", 0, "DROP", "old")])
     last = writer.call("PUTINT", "limit:7", 0)
     plain.call("READAFTER", last, "limit:7")
     changes = changes_through(plain, cursor, last, "PREFIX", "limit:", "PREFIX", "old", "IMPORTS")
@@ -218,7 +218,7 @@ def test_no_read_mixes_a_value_with_another_layout(writer, plain):
             last = writer.call("PUTFIELDS", "swap:1", 2, "limit", 1000, "used", 500_000_000)
             eventually(lambda: seen[-1] >= last)
             writer.call("REMOVE", "swap:1")
-            writer.call("LAYOUT", "DROP", "swap:?")
+            writer.declare("DROP swap:?")
         seen.append(None)
 
     seen = [0]

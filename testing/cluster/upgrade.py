@@ -69,7 +69,7 @@ def test_no_write_is_lost_or_doubled(cluster, verb):
     with OlderLoad(cluster, sizes=(10_000, 30_000)) as load:
         eventually(lambda: all(cluster.counts("checkpoints", VOTERS).values()))
         cluster.upgrade(verb)
-        eventually(lambda: cluster.lab.client().declare("ADOPT count INT"))
+        eventually(lambda: cluster.lab.client().call("LAYOUTAFTER", 0, "ACCEPT", "count", "INT"))
         load.await_writes(100)
         cluster.run("wipe", "4,6")
         cluster.run("start", "4,6")

@@ -163,11 +163,15 @@ struct Client::State {
     };
   }
 
-  SequenceNumber change_layout(const std::string& words) const {
+  SequenceNumber change_layout(const client::LayoutChange& change) const try {
     shared->owner.claim();
-    const std::uint64_t number = client::change_layout(shared->cluster, words, shared->timeout);
+    const std::uint64_t number = client::change_layout(
+        shared->cluster, change, Clock::now() + shared->timeout, shared->timeout, &shared->pipeline);
     shared->shown->on_acknowledged(number);
     return {number, shared->cluster.roster().book_id()};
+  } catch (const client::ConnectionLost& loss) {
+    throw Unavailable(
+        fmt::format("no primary has answered LAYOUT, which may be sent again: {}", loss.what()));
   }
 
   std::shared_ptr<Shared> shared;
@@ -190,15 +194,15 @@ Client Client::session() {
 }
 
 SequenceNumber Client::declare(std::string_view pattern, std::string_view fields) {
-  return state_->change_layout(fmt::format("{} {}", pattern, fields));
+  return state_->change_layout(client::layout_change("DECLARE", pattern, fields));
 }
 
 SequenceNumber Client::adopt(std::string_view pattern, std::string_view fields) {
-  return state_->change_layout(fmt::format("ADOPT {} {}", pattern, fields));
+  return state_->change_layout(client::layout_change("ADOPT", pattern, fields));
 }
 
 SequenceNumber Client::drop_layout(std::string_view pattern) {
-  return state_->change_layout(fmt::format("DROP {}", pattern));
+  return state_->change_layout(client::layout_change("DROP", pattern));
 }
 
 std::vector<std::string> Client::layouts() {

@@ -4,8 +4,21 @@
 
 namespace tidecast::client {
 
-// Sends LAYOUT with `words`, which have spaces between them, and returns a number at which that holds. The
-// command is safe to repeat, so it follows the primary. Throws Unavailable at the timeout, and Rejected.
-std::uint64_t change_layout(Cluster& cluster, std::string_view words, Duration timeout);
+class Pipeline;
+
+struct LayoutChange {
+  std::string_view kind;           // DECLARE, ADOPT, ACCEPT or DROP.
+  std::vector<std::string> words;  // A pattern and its fields.
+};
+
+// From a pattern, and fields with spaces between their words.
+LayoutChange layout_change(std::string_view kind, std::string_view pattern, std::string_view fields = {});
+
+// Has the primary make the change once, however often it must be sent, and returns a number at which it
+// holds. A node is silent while it scans its table, for up to `for_scans`. With a `writer`, the change is
+// fenced as that one's writes are, and its errors pass through. Throws Rejected, and ConnectionLost at the
+// deadline.
+std::uint64_t change_layout(Cluster& cluster, const LayoutChange& change, Instant deadline,
+                            Duration for_scans, Pipeline* writer = nullptr);
 
 }  // namespace tidecast::client

@@ -129,6 +129,25 @@ void Pipeline::forget(const Lane& lane) {
   });
 }
 
+Pipeline::Hold Pipeline::hold(bool takes_name) {
+  Hold held{name_};
+  if (name_.empty() && !takes_name) return held;
+  Lock lock(mutex_);
+  when_idle(lock, {}, {}, [&] {
+    if (!window_.last_request() && (takes_name || claimant_.claim() != 0)) resume(lock);
+    require_unfenced();
+    held = {name_, claimant_.claim(), moves_};
+  });
+  return held;
+}
+
+void Pipeline::end_hold(const Hold& hold) {
+  if (hold.claim == 0) return;
+  const Lock lock(mutex_);
+  ended_claim_ = std::max(ended_claim_, hold.claim);
+  window_.stop();
+}
+
 void Pipeline::make_room(Lock& lock, const Lane& lane) {
   may_add_.wait(lock, [&, begun = idlers_begun_] { return idlers_ended_ >= begun || lost_since_; });
   if (!window_.can_add(lane)) await(lock, [&] { return window_.can_add(lane); }, [&] { advance(lock); });
@@ -312,11 +331,18 @@ Duration Pipeline::on_silence(Duration silence) {
 
 void Pipeline::resume(Lock& lock) {
   finish_errand(lock);
-  if ((claimant_.claim() == 0 || window_.needs_new_claim()) && window_.fenced_by().empty()) {
-    claimant_.begin(Claimant::Errand::claim);
-    finish_errand(lock);
-  }
-  const std::uint64_t last_request = to_number(ask_primary(lock, {"LASTONCE", name_}));
+  const auto needs_claim = [&] {
+    const std::uint64_t claim = claimant_.claim();
+    return (claim == 0 || claim == ended_claim_ || window_.needs_new_claim()) && window_.fenced_by().empty();
+  };
+  std::uint64_t last_request = 0;
+  do {
+    if (needs_claim()) {
+      claimant_.begin(Claimant::Errand::claim);
+      finish_errand(lock);
+    }
+    last_request = to_number(ask_primary(lock, {"LASTONCE", name_}));
+  } while (needs_claim());  // Another thread may have ended the claim meanwhile.
   window_.resume(cluster_.roster().own(claimant_.claim()), last_request);
   lost_since_.reset();
 }

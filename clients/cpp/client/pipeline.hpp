@@ -40,6 +40,16 @@ class Pipeline {
   std::uint64_t last_request();
   std::optional<Outcome> last_outcome(const Lane& lane);
   void forget(const Lane& lane);
+  // For a change of a layout, which takes too long for this connection, and so has its own.
+  struct Hold {
+    std::string_view name;
+    std::uint64_t claim = 0;  // None, if the client has not taken its name.
+    std::uint64_t moves = 0;  // Of the last site at which its writes are known to stand.
+  };
+  // Waits for the answers to earlier writes, and throws if a write could not follow them.
+  Hold hold(bool takes_name);
+  // That change may still be on its way, so nothing more is sent until a new claim has fenced it.
+  void end_hold(const Hold& hold);
   // The highest number that has been acknowledged. It never waits.
   std::uint64_t last_write() const { return last_write_; }
 
@@ -86,6 +96,7 @@ class Pipeline {
   Fd bell_;                            // Tells a leader that waits for the socket that there is more to send.
   bool is_rung_ = false;
   bool is_discarded_ = false;
+  std::uint64_t ended_claim_ = 0;  // By end_hold().
   // Calls of when_idle(). New writes wait for those that have begun, so that the window drains. They do not
   // while the primary is lost, since that wait would come on top of their own timeout.
   std::uint64_t idlers_begun_ = 0, idlers_ended_ = 0;

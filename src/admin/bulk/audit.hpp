@@ -4,18 +4,9 @@
 #include <map>
 
 #include "bulk/declarations.hpp"
+#include "layouts/suspects.hpp"
 
 namespace tidecast::bulk {
-
-// Another reading of an INT field's bytes, which its writer may have meant.
-struct Suspicion {
-  enum class Kind : std::uint8_t { padded_digits, utf16, big_endian, two_int32s };
-  Kind kind{};
-  std::string reading;
-  bool is_faint = false;  // Everyday numbers read so too, as 53 does as the digit 5.
-};
-
-std::optional<Suspicion> suspicion_of(std::int64_t number);
 
 class Audit {
  public:
@@ -38,12 +29,10 @@ class Audit {
     std::string key;
   };
   struct OfField {
-    std::uint64_t values = 0, nonzero = 0;
+    std::uint64_t values = 0;
     End least, most;
-    std::map<std::pair<Suspicion::Kind, bool>, Findings> suspicions;  // Also by whether they are faint.
-
-    // A faint suspicion counts beside a strong one of its kind, or if every number in the field shares it.
-    bool counts(Suspicion::Kind kind, bool is_faint) const;
+    layouts::Suspects suspects;
+    std::map<layouts::Suspects::Sort, Findings> suspicions;
   };
   struct OfLayout {
     std::uint64_t keys = 0;

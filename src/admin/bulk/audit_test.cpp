@@ -8,6 +8,8 @@ namespace tidecast::bulk {
 namespace {
 
 using namespace std::string_literals;
+using layouts::Suspicion;
+using layouts::suspicion_of;
 using Kind = Suspicion::Kind;
 using testing::HasSubstr;
 
@@ -29,6 +31,15 @@ TEST(Audit, KnowsWhatAWriterMayHaveMeant) {
            {"1000\0\0\0\0"s, Kind::padded_digits, "\"1000\""},
            {"-12.5\0\0\0"s, Kind::padded_digits, "\"-12.5\""},
            {"      50", Kind::padded_digits, "\"50\""},
+           {"500k\0\0\0\0"s, Kind::text, "\"500k\""},
+           {"$1000\0\0\0"s, Kind::text, "\"$1000\""},
+           {"1e6\0\0\0\0\0"s, Kind::text, "\"1e6\""},
+           {"$5m\0\0\0\0\0"s, Kind::text, "\"$5m\""},
+           {"€50\0\0\0"s, Kind::text, "\"€50\""},
+           {"none\0\0\0\0"s, Kind::text, "\"none\""},
+           {"N/A\0\0\0\0\0"s, Kind::text, "\"N/A\""},
+           {int32s(std::bit_cast<std::int32_t>(1000.0F), 0), Kind::float32, "the float 1000"},
+           {int32s(std::bit_cast<std::int32_t>(-12.75F), 0), Kind::float32, "the float -12.75"},
            {"1\0005\0000\0\0\0"s, Kind::utf16, "\"150\""},
            {"\0001\0005\0000\0\0"s, Kind::utf16, "\"150\""},
            {"\0\0\0\0\0\0\x03\xe8"s, Kind::big_endian, "1000"},

@@ -5,11 +5,15 @@
 
 #include "base/text.hpp"
 #include "bulk/lines.hpp"
-#include "bulk/primary.hpp"
+#include "client/declaration.hpp"
 #include "disk/spilling_table.hpp"
+#include "layouts/declaring.hpp"
 
 namespace tidecast::bulk {
 namespace {
+
+// A line of a file may start with this. The next word is then a pattern, whatever it looks like.
+constexpr std::string_view kCommand = "LAYOUT";
 
 std::vector<std::string> words_of(std::string_view line) {
   return absl::StrSplit(std::string(line), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
@@ -28,11 +32,12 @@ std::vector<Layout> read_declarations(const std::filesystem::path& file) {
   Lines lines(file);
   while (const auto line = lines.next()) try {
       std::vector<std::string> words = words_of(*line);
+      const std::ptrdiff_t plain = words.size() > 1 && words[0] == kCommand ? 2 : 0;
       const auto is_comment = [](const std::string& word) { return word.starts_with('#'); };
-      words.erase(std::ranges::find_if(words, is_comment), words.end());
+      words.erase(std::find_if(words.begin() + plain, words.end(), is_comment), words.end());
       if (words.empty()) continue;
       require_visible(fmt::format("{}", fmt::join(words, " ")));
-      declared.push_back(layout_of(std::span(words).subspan(words[0] == "LAYOUT" ? 1 : 0)));
+      declared.push_back(layout_of(std::span(words).subspan(words[0] == kCommand ? 1 : 0)));
     } catch (const Error& error) {
       fail("{}:{}: {}", lines.name(), lines.number(), error.what());
     }
@@ -49,19 +54,31 @@ std::vector<std::string> declarations_of(const Layout& layout) {
   return {declaration_of(layout, layout.required), declaration_of(layout)};
 }
 
-bool add_declaration(Layouts& known, Layout layout) {
-  layout.is_active = true;
-  if (const Layout* const same = known.of_pattern(layout.pattern().text())) {
-    if (layout.is_start_of(*same)) return false;
-    if (!same->is_start_of(layout)) {
-      fail("the layout {:?} differs from {:?}, which is declared already", declaration_of(layout),
-           declaration_of(*same));
-    }
-    layout.required = same->required;
-    layout.is_active = same->is_active;
+std::vector<std::string> lines_of(const Layout& layout) {
+  std::vector<std::string> lines = declarations_of(layout);
+  if (const std::string& pattern = layout.pattern().text(); pattern.starts_with('#') || pattern == kCommand) {
+    for (std::string& line : lines) line = fmt::format("{} {}", kCommand, line);
   }
-  known = known.with(layout);
+  return lines;
+}
+
+bool add_declaration(Layouts& known, const Layout& layout) {
+  std::optional<Layout> next = judge_declaration(known, layout);
+  if (!next) return false;
+  next->is_active = true;
+  next->since = 0;
+  known = known.with(*next);
   return true;
+}
+
+Layouts as_first_declared(Layouts known, std::span<const Layout> declared) {
+  Layouts first;
+  for (const Layout& layout : declared) {
+    add_declaration(known, layout);
+    const std::string& pattern = layout.pattern().text();
+    if (!first.of_pattern(pattern)) first = first.with(*known.of_pattern(pattern));
+  }
+  return first;
 }
 
 Layouts layouts_in(disk::SpillingTable& table) {
@@ -78,17 +95,11 @@ LayoutsAt read_layouts(client::Connection& primary) {
   return {*layouts::decode(reply.items.at(1)), {reply.number_at(0)}};
 }
 
-Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words, Duration for_a_primary) {
+Sequence send_layout(client::Cluster& cluster, std::vector<std::string> words, std::string_view kind,
+                     Duration for_a_primary) {
   constexpr Duration kForTwoScans = 10min;
-  words.insert(words.begin(), "LAYOUT");
-  return ask_primary(cluster, Clock::now() + for_a_primary, [&](client::Connection& primary) {
-    primary.set_timeout(kForTwoScans);
-    primary.queue_words(std::vector<std::string_view>(words.begin(), words.end()));
-    const client::Reply& reply =
-        primary.receive([&](Duration silence) { return cluster.on_silence(silence); });
-    if (reply.is_error()) throw client::Rejected(std::string(reply.text));
-    return Sequence{reply.number()};
-  });
+  return {
+      client::change_layout(cluster, {kind, std::move(words)}, Clock::now() + for_a_primary, kForTwoScans)};
 }
 
 }  // namespace tidecast::bulk

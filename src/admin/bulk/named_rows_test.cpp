@@ -22,7 +22,7 @@ Layouts layouts_of(const Lines& declarations) {
 }
 
 const Lines kBook = {"account:? limit INT state TEXT 8",
-                     "account:? limit INT state TEXT 8 used INT notes BYTES", "limit:? INT"};
+                     "account:? limit INT state TEXT 8 used INT notes BYTES 4", "limit:? INT"};
 
 std::string number(std::int64_t value) { return std::string(to_text(bytes_of(value))); }
 
@@ -74,7 +74,7 @@ std::string awkward_word(const layouts::Field& field, Random& random) {
 
 TEST(NamedRows, AnyLayoutsAndRecordsComeBackFromBothFormats) {
   const Lines declarations = {"a:? key TEXT 16 Value INT",
-                              "a:? key TEXT 16 Value INT value TEXT 16 n INT rest TEXT",
+                              "a:? key TEXT 16 Value INT value TEXT 16 n INT rest TEXT 14",
                               "b:? value_int64 BYTES 3 key_escaped TEXT 14 export INT fields BYTES",
                               "c:? INT",
                               "d,\";=\xff:? N TEXT 14 n BYTES 1",
@@ -139,8 +139,8 @@ TEST(NamedRows, FilesThatPeopleMakeLoadIntoDeclaredKeys) {
   for (const char* text : {"key,value\nlimit:1,250\nk,250\n", "key,value,value_int64\nlimit:1,,250\nk,250,\n",
                            "{\"key\":\"limit:1\",\"value\":250}\n{\"key\":\"k\",\"value\":\"250\"}"})
     EXPECT_EQ(read(text).rows, (Pairs{{"limit:1", number(250)}, {"k", "250"}})) << text;
-  EXPECT_EQ(read("key,limit,state,used,notes\naccount:1,1,,2,base64:/w==\naccount:2,1,,2,abcd\n").rows,
-            (Pairs{{"account:1", number(1) + number(0) + number(2) + "\xff"},
+  EXPECT_EQ(read("key,limit,state,used,notes\naccount:1,1,,2,base64:/wAAAA==\naccount:2,1,,2,abcd\n").rows,
+            (Pairs{{"account:1", number(1) + number(0) + number(2) + "\xff\0\0\0"s},
                    {"account:2", number(1) + number(0) + number(2) + "abcd"}}));
 }
 
@@ -178,7 +178,7 @@ TEST(NamedRows, ErrorsNameTheLineAndTheCause) {
            {"key,limit,state,limit\n", ":1: unexpected column \"limit\""},
            {"key,limit\naccount:1,5\n", "needs its field state"},
            {"key,limit,state\naccount:1,,open\n", "needs its field limit"},
-           {"key,limit,state,used,notes\naccount:1,1,open,,x\n", "needs its field used"},
+           {"key,limit,state,used,notes\naccount:1,1,open,,abcd\n", "needs its field used"},
            {"key,limit,state\nlimit:1,5,\n", "has no field \"limit\""},
            {"key,limit,state,\naccount:1,5,open,x\n", "a column with no name"},
            {"key,limit,state\naccount:1,5,suspended\n", "at most 8 bytes"},
@@ -200,8 +200,7 @@ TEST(NamedRows, ErrorsNameTheLineAndTheCause) {
            {R"({"key":"account:1","limit":1,"state":7})", "state must be a string"},
            {R"({"key":"account:1","0":1,"state":""})", "is an offset"},
            {R"({"key":"account:1","limit":1,"fields":{"limit":2,"state":""}})", "given twice"},
-           {R"({"export":{"version":4,"rows":0,"layouts":["limit:? n INT"]}})",
-            "differs from \"limit:? INT\""},
+           {R"({"export":{"version":4,"rows":0,"layouts":["limit:? n INT"]}})", "this one is: limit:? INT"},
            {R"({"export":{"version":4,"rows":0,"layouts":["limit:7 INT"]}})", "overlaps"},
        }) {
     EXPECT_THAT([&text = text] { read(text + "\n"); },

@@ -7,6 +7,9 @@ namespace tidecast::bulk {
 
 void RowMaker::declare(std::string_view line) {
   const Layout layout = parse_declaration(line);
+  // The rows need only fit, so a longer layout will do even if all its records have more fields.
+  const Layout* const same = layouts_.of_pattern(layout.pattern().text());
+  if (same && same->is_active && layout.is_start_of(*same)) return;
   if (add_declaration(layouts_, layout)) declared_.push_back(layout);
 }
 

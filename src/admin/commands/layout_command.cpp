@@ -48,12 +48,6 @@ class Declarations {
   CLI::Option *words_, *file_;
 };
 
-layouts::Layouts joined(std::span<const Layout> declared) {
-  layouts::Layouts all;
-  for (const Layout& layout : declared) bulk::add_declaration(all, layout);
-  return all;
-}
-
 // Fails at once if the node named is down.
 client::Cluster cluster_of(const ServerOptions& options) {
   client::Cluster cluster({options.server()}, options.access());
@@ -61,8 +55,8 @@ client::Cluster cluster_of(const ServerOptions& options) {
   return cluster;
 }
 
-void send(client::Cluster& cluster, const std::vector<std::string>& words) try {
-  bulk::send_layout(cluster, words);
+void send(client::Cluster& cluster, std::string_view kind, const std::vector<std::string>& words) try {
+  bulk::send_layout(cluster, words, kind);
 } catch (const client::Rejected& refusal) {
   const std::string_view text = refusal.what();
   fail("{}", text.starts_with("ERR ") ? text.substr(4) : text);
@@ -83,7 +77,7 @@ void set_up_check(CLI::App& app) {
   const CLI::Option* all =
       app.add_flag("--all")->description("Name every key that is found, and not the first few");
   app.callback([=] {
-    const layouts::Layouts given = joined(declarations.read());
+    const std::vector<Layout> given = declarations.read();
     if (!*backup && !server.is_given()) throw CLI::RequiredError("--server or --backup");
     disk::SpillingTable table(disk::spill_folder());
     if (*backup) {
@@ -91,7 +85,8 @@ void set_up_check(CLI::App& app) {
     } else {
       bulk::fetch_table(server.server(), server.access(), table);
     }
-    const layouts::Layouts layouts = given.all().empty() ? bulk::layouts_in(table) : given;
+    const layouts::Layouts stored = bulk::layouts_in(table);
+    const layouts::Layouts layouts = given.empty() ? stored : bulk::as_first_declared(stored, given);
     if (layouts.all().empty())
       fail("no layout is declared there, so give those to check, as words or with --file");
     bulk::Audit audit(layouts, *all ? SIZE_MAX : kMostNamed);
@@ -108,16 +103,20 @@ void set_up_declare(CLI::App& app) {
   const Declarations declarations(app);
   const ServerOptions server(app);
   const CLI::Option* adopt =
-      app.add_flag("--adopt")->description("Take in keys that exist, if they fit. Run `layout check` first");
+      app.add_flag("--adopt")->description("Take in keys that exist, if `layout check` passes them");
+  const CLI::Option* accept =
+      app.add_flag("--accept-suspects")
+          ->description("Also take the numbers that `layout check` suspects, as they are")
+          ->needs("--adopt");
   app.callback([=] {
     const std::vector<Layout> declared = declarations.read();
     if (declared.empty()) fail("give a layout, as words or with --file");
-    joined(declared);  // If they contradict each other, none is sent.
     client::Cluster cluster = cluster_of(server);
+    // If they contradict each other or the cluster's, none is sent.
+    bulk::as_first_declared(bulk::ask_primary(cluster, Clock::now() + 30s, bulk::read_layouts).layouts,
+                            declared);
     for (const Layout& layout : declared) {
-      std::vector<std::string> words = layout.words();
-      if (*adopt) words.insert(words.begin(), "ADOPT");
-      send(cluster, words);
+      send(cluster, *accept ? "ACCEPT" : *adopt ? "ADOPT" : "DECLARE", layout.words());
       fmt::print("Declared {}\n", bulk::declaration_of(layout));
       std::fflush(stdout);
     }
@@ -131,10 +130,10 @@ void set_up_drop(CLI::App& app) {
   app.callback([=] {
     client::Cluster cluster = cluster_of(server);
     const auto text = pattern->as<std::string>();
-    // LAYOUT DROP succeeds anyway, which would hide a mistyped pattern.
+    // A drop succeeds anyway, which would hide a mistyped pattern.
     if (!bulk::ask_primary(cluster, Clock::now() + 10s, bulk::read_layouts).layouts.of_pattern(text))
       fail("no layout has the pattern {:?}: see `tidecast layout show`", text);
-    send(cluster, {"DROP", text});
+    send(cluster, "DROP", {text});
     fmt::print("Dropped {}\n", text);
   });
 }
@@ -145,7 +144,7 @@ void set_up_show(CLI::App& app) {
     const bulk::LayoutsAt known = bulk::ask_primary(cluster, Clock::now() + 10s, bulk::read_layouts);
     std::string text;
     for (const Layout& layout : known.layouts.all()) {
-      text += fmt::format("{}", fmt::join(bulk::declarations_of(layout), "  # as first declared\n"));
+      text += fmt::format("{}", fmt::join(bulk::lines_of(layout), "  # as first declared\n"));
       text += layout.is_active ? "\n" : "  # pending: declare it again\n";
     }
     answer("{}", text);

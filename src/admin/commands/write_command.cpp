@@ -20,7 +20,15 @@ constexpr int kGuardFailed = 3, kUnknown = 4;
 
 // A declaration is no clause, and is safe to send again.
 void declare(client::Cluster& cluster, Words words, Duration timeout) try {
-  const Sequence number = bulk::send_layout(cluster, {words.begin() + 1, words.end()}, timeout);
+  const auto is = [&](std::size_t at, const char* word) {
+    return at < words.size() && absl::EqualsIgnoreCase(std::string(words[at]), word);
+  };
+  const std::string_view kind = is(1, "DROP") ? "DROP" : is(1, "ADOPT") ? "ADOPT" : "DECLARE";
+  if (kind == "DROP" && is(2, "INT"))
+    fail("ERR that could declare the key drop, or drop the pattern INT: use `tidecast layout` for either");
+  words = words.subspan(kind == "DECLARE" ? 1 : 2);
+  if (words.empty()) fail("ERR LAYOUT needs a pattern");
+  const Sequence number = bulk::send_layout(cluster, {words.begin(), words.end()}, kind, timeout);
   fmt::print("It holds from write {}.\n", number.value);
 } catch (const Error& error) {
   const std::string_view cause = error.what();

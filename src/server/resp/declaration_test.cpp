@@ -6,7 +6,9 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "base/types.hpp"
 #include "layouts/record.hpp"
+#include "layouts/test_layouts.hpp"
 #include "resp/parser.hpp"
 
 namespace tidecast::resp {
@@ -38,8 +40,10 @@ class Command {
       }
       std::exchange(step_.scan, nullptr)->is_finished = true;
     } else if (const auto next = std::exchange(step_.next, nullptr)) {
-      if (basis_ == book.layouts->version()) book.layouts = next;
       ++book.last;
+      if (basis_ != book.layouts->version()) return {};
+      book.layouts = next;
+      if (step_.is_last) return "OK";
     } else {
       step_ = declaration_.step(*book.layouts, book.last);
       basis_ = book.layouts->version();
@@ -62,7 +66,13 @@ class Command {
     const std::string request = line + "\n";
     Parser parser;
     parser.parse(request);
-    return Declaration(parser.words());
+    using enum Declaration::Kind;
+    const Words words = parser.words();
+    const Declaration::Kind kind = words[0] == "DROP"     ? drop
+                                   : words[0] == "ADOPT"  ? adopt
+                                   : words[0] == "ACCEPT" ? accept
+                                                          : declare;
+    return {kind, words.subspan(kind == declare ? 0 : 1)};
   }
 
   Declaration declaration_;
@@ -81,7 +91,7 @@ void run_until_pending(const std::string& line, Book& book) {
 TEST(Declaration, GoesOnWhereAnotherWasCutShort) {
   Book book{.values = {{"a:1", kNumber}}};
   run_until_pending("ADOPT a:? INT", book);
-  EXPECT_THAT(Command("a:? n TEXT 8").finish(book), HasSubstr("send it again: LAYOUT ADOPT a:? INT"));
+  EXPECT_THAT(Command("a:? n TEXT 8").finish(book), HasSubstr("send it again. Its layout is: a:? INT"));
   EXPECT_THAT(Command("DROP a:?").finish(book), HasSubstr("no keys"));
   EXPECT_EQ(Command("ADOPT a:? INT").finish(book), "OK");
   EXPECT_TRUE(book.layout()->is_active);
@@ -103,15 +113,72 @@ TEST(Declaration, BarsNoWriteIfItIsSureToFail) {
 }
 
 TEST(Declaration, ADropThatMeetsALateKeyPutsTheLayoutBack) {
+  for (const bool is_resent : {false, true}) {
+    Book book{.last = 100};
+    Command("a:? n INT").finish(book);
+    Command("a:? n INT m INT").finish(book);
+    layouts::Layout expected = *book.layout();
+    ++expected.since;
+    book.last += 100;
+    Command drop("DROP a:?");
+    while (book.layout()->is_active) drop.advance(book);
+    book.values["a:1"] = kNumber;
+    EXPECT_THAT(is_resent ? Command("DROP a:?").finish(book) : drop.finish(book), HasSubstr("no keys"));
+    EXPECT_EQ(book.layouts->entry(), Layouts().with(expected).entry());
+  }
+}
+
+TEST(Declaration, ADropThatAnEarlierReleaseLeftPendingIsPutBack) {
+  Book book{.values = {{"a:1", kNumber}}, .last = 100};
+  layouts::Layout pending = layouts::test::layout("a:? INT", false);
+  pending.since = kMaxSequence;
+  book.layouts = std::make_shared<const Layouts>(Layouts().with(pending));
+  EXPECT_THAT(Command("DROP a:?").finish(book), HasSubstr("no keys"));
+  EXPECT_TRUE(book.layout()->is_active);
+  EXPECT_EQ(book.layout()->since, 100);
+}
+
+TEST(Declaration, AScanOfOneDropDoesNotFinishTheNext) {
   Book book;
-  Command("a:? n INT").finish(book);
-  Command("a:? n INT m INT").finish(book);
-  const std::string before = book.layouts->entry();
-  Command drop("DROP a:?");
-  while (book.layout()->is_active) drop.advance(book);
+  Command("a:? INT").finish(book);
+  Command slow("DROP a:?");
+  while (book.layout()->is_active) slow.advance(book);
+  for (int events = 0; events < 2; ++events) slow.advance(book);  // It has scanned, and met no key.
+  EXPECT_EQ(Command("a:? INT").finish(book), "OK");
+  run_until_pending("DROP a:?", book);
   book.values["a:1"] = kNumber;
-  EXPECT_THAT(drop.finish(book), HasSubstr("no keys"));
-  EXPECT_EQ(book.layouts->entry(), before);
+  EXPECT_THAT(slow.finish(book), HasSubstr("no keys"));
+}
+
+TEST(Declaration, AdoptsSuspectsOnlyIfTheyAreAccepted) {
+  const std::string text("500k\0\0\0\0", 8);
+  Book book{.values = {{"a:1", kNumber}}};
+  run_until_pending("ADOPT a:? INT", book);
+  book.values["a:2"] = text;
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_THAT(Command("ADOPT a:? INT").finish(book),
+                HasSubstr(R"('a:2' is 1798320181, but may mean "500k")"));
+    EXPECT_FALSE(book.layout());
+  }
+  EXPECT_EQ(Command("ACCEPT a:? INT").finish(book), "OK");
+}
+
+TEST(Declaration, AFullListCanShrink) {
+  Book book;
+  const auto declares = [&](const std::string& line) { return Command(line).finish(book) == "OK"; };
+  const auto field = [](std::size_t number, std::size_t size) {
+    return fmt::format(" f{:x<{}} INT", number, size);
+  };
+  std::string wide, last = "a:? first INT";
+  for (std::size_t number = 0; number < 250; ++number) wide += field(number, 60);
+  int count = 0;
+  while (declares(fmt::format("wide{}:?{}", count, wide))) ++count;
+  ASSERT_TRUE(declares(last));
+  std::size_t fields = 1;
+  for (const std::size_t size : {63, 15, 3})
+    for (; declares(last + field(fields, size)); ++fields) last += field(fields, size);
+  EXPECT_THAT(Command(last + " z INT y INT").finish(book), HasSubstr("262144 bytes at most"));
+  EXPECT_TRUE(declares("DROP wide0:?") && declares("DROP a:?"));
 }
 
 TEST(Declaration, DoesNotFinishADropThatHasMetALateKey) {

@@ -142,7 +142,8 @@ class Session {
 
   struct Declaring {
     Declaration declaration;
-    KnownLayouts::Shared layouts{};  // What the sequencer was last asked to confirm, or null.
+    KnownLayouts::Shared layouts{};                 // What the sequencer was last asked to confirm, or null.
+    bool is_last_step = false, had_layout = false;  // Of the change that it was last asked to make.
   };
 
   struct RemoteWait {
@@ -169,9 +170,7 @@ class Session {
   Wait write_binary(const BinaryRequest& request);
   Wait ask_about(const WriteBuilder::Refused& refused, std::span<const std::uint16_t> parts);
   std::optional<Wait> follow_answer();
-  Wait advance_declaration(Words words);
-  Wait submit_for_layouts(std::span<const writes::Clause> clauses, writes::Purpose purpose,
-                          const KnownLayouts::Shared& basis);
+  Wait advance_declaration(Words words, const writes::Declarer& declarer);
   Wait start_scan(const std::shared_ptr<Declaration::Scan>& scan);
   Wait submit_for_name(const writes::Clause& clause);
   Wait read_or_queue(SequenceNumber after, Reader::Ranges ranges);

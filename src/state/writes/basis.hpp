@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/types.hpp"
 #include "layouts/layouts.hpp"
 
 namespace tidecast::writes {
@@ -13,6 +14,15 @@ enum class Purpose : std::uint8_t {
   declaration  // Replaces the layouts' entry, if the basis is in force.
 };
 
+// The identity of a command that changes a layout, which each of its steps carries. It takes no request
+// number, since programs count their own writes by those.
+struct Declarer {
+  std::string drop_mark;  // The command changes nothing if this key was written
+  Sequence after;         // after this number,
+  std::optional<std::string> client;
+  std::uint64_t claim = 0;  // or unless this claim holds the name, if there is one.
+};
+
 // The layouts that a batch's requests were built with.
 struct Basis {
   Basis() = default;
@@ -23,6 +33,7 @@ struct Basis {
   const layouts::Layouts* layouts = nullptr;  // Null stands for none.
   layouts::Version version = layouts::Version::none;
   Purpose purpose = Purpose::writes;
+  const Declarer* declarer = nullptr;
 };
 
 }  // namespace tidecast::writes

@@ -45,6 +45,9 @@ class ClientNames {
   void change(const EncodedClause& clause, Sequence by, ChangeEncoder& log);
   void take_back() { forgetting_.clear(); }
 
+  // The claim that holds the name, or 0.
+  std::uint64_t holder_of(std::string_view name) { return state_of(name).claim; }
+
   bool has_sender() const { return sender_.request != 0; }
   void dismiss_sender();
   // The rest is for the sender's present request.

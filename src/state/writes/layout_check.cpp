@@ -29,8 +29,10 @@ void LayoutCheck::take(std::optional<std::string_view> entry) {
 }
 
 Status LayoutCheck::judge(const Basis& basis, EncodedClause clause) const {
-  if (basis.purpose != Purpose::writes)
-    return basis.version == version_ ? Status::confirmed : Status::other_layouts;
+  if (basis.purpose != Purpose::writes) {
+    if (basis.version != version_) return Status::other_layouts;
+    return basis.purpose == Purpose::question ? Status::confirmed : Status::done;
+  }
   for (;; clause = EncodedClause(clause.end())) {
     const std::string_view key = clause.key();
     const Layout* const then = basis.layouts ? basis.layouts->of_key(key) : nullptr;

@@ -19,7 +19,7 @@ class LayoutCheck {
 
   // If not, each of the batch's writes must be judged.
   bool passes_all(const Basis& basis) const {
-    return basis.version == version_ && basis.purpose != Purpose::question;
+    return basis.version == version_ && basis.purpose == Purpose::writes;
   }
   // `done` if the write that starts with this clause may go on, or else its answer.
   Status judge(const Basis& basis, EncodedClause clause) const;

@@ -122,8 +122,10 @@ enum class Status : std::uint8_t {
   needs_book,
   layout_changed,  // One of its keys no longer has the layout that the write was built with.
   // These answer a batch that asks about its layouts, or declares new ones. No client sees them.
-  confirmed,      // They are in force at write `number`.
-  other_layouts,  // Its basis is not in force, so nothing was done.
+  confirmed,  // They are in force at write `number`.
+  // Its basis is not in force, so nothing was done. With the reason `changed` it is, but its declarer's
+  // pattern has been dropped too lately.
+  other_layouts,
 };
 
 constexpr bool is_internal(Status status) { return status >= Status::confirmed; }
