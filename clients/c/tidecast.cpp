@@ -32,7 +32,9 @@ NamedValue to_named(const tidecast_value& value) {
 Write& add_fields(Write& write, int verb, std::string_view key, std::span<const tidecast_value> values) {
   if (verb == TIDECAST_PUT || verb == TIDECAST_DEFAULT || verb == TIDECAST_PATCH) {
     std::vector<NamedValue> all;
-    std::ranges::transform(values, std::back_inserter(all), to_named);
+    // A record that was read has the fields that it lacks as missing. The node judges whether it may.
+    for (const tidecast_value& value : values)
+      if (value.type != TIDECAST_MISSING || verb == TIDECAST_PATCH) all.push_back(to_named(value));
     if (verb == TIDECAST_PUT) return write.put_fields(key, all);
     return verb == TIDECAST_DEFAULT ? write.put_default_fields(key, all) : write.patch_fields(key, all);
   }

@@ -105,3 +105,25 @@ def test_a_feed_of_records_keeps_its_write_while_the_layouts_cannot_be_read(star
             relay.on_request = lambda link, data: data
             event = eventually(lambda: unless_refused(feed.next)(60))
             assert (event.sequence, event.changes[0].data) == (number, {"value": 7})
+
+
+def test_a_record_that_lacks_a_new_field_can_be_put_back(lab):
+    with connect(lab.address(5)) as client:
+        client.declare("a:?:*", LAYOUT)
+        client.write(Write().put_fields(KEY, OPENED))
+        client.declare("a:?:*", LAYOUT + " fees INT")
+        number, [record] = client.read_records(KEY)
+        client.write(Write().unchanged(KEY, number).put_fields(KEY, {**record, "limit": 7}))
+        assert client.read_records(KEY).records == [{**OPENED, "limit": 7, "fees": None}]
+        with pytest.raises(NotApplied, match="needs its field limit"):
+            client.write(Write().put_fields(KEY, {**record, "limit": None}))
+        with pytest.raises(TypeError):
+            Write().patch_fields(KEY, {"fees": None})
+
+
+def test_a_mirror_takes_a_full_batch_of_fields(lab):
+    with connect(lab.address(5)) as client:
+        at = client.adopt("cap", "INT")
+        with client.mirror("cap", staleness=30) as mirror:
+            readings = mirror.read_fields_batch([[("cap", "value")]] * 16_384, after=at)
+            assert [reading.fields for reading in readings] == [[5]] * 16_384

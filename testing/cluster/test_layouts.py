@@ -68,7 +68,8 @@ WRONG_WRITES = [
     (words("PATCH account:7 notes abcde"), "one BYTES field"),
     (words("ATMOSTKEY account:7 exposure account:7 4"), "no field"),
     (words("ATMOST account:7 limt 5"), "no field"),
-    *[(words(f"EQUALS {place}"), "part of an INT") for place in ("limit:7 0 1000", "account:7 12 0000open")],
+    *[(words(f"EQUALS {place}"), "part of an INT") for place in (
+        "limit:7 0 1000", "account:7 12 0000open", "limit:7 0 10000000", "account:7 8 -1000000open")],
     (words("ADD account:7 state 1"), "not an INT"),
     (words("PATCHINT account:7 16 1"), "not an INT"),
     (words("PUTINT account:7 1000"), "not one INT"),
@@ -183,3 +184,28 @@ def test_declarations_leave_the_operators_commands_their_places(lab):
     client = lab.client(patience=30)
     client.declare(*(f"kind{kind}:? INT" for kind in range(20)), "DROP kind0:?")
     assert client.call("ONCENAMES") == []
+
+
+def test_equals_takes_the_longest_text_in_a_longer_field(client):
+    client.declare("order:? digest TEXT 80")
+    text = "x" * 64
+    test = ("EQUALS", "order:9", "digest", text)
+    for stored, holds in (text, True), (text + "y", False), (text[1:], False):
+        put = ("PUTFIELDS", "order:9", 1, "digest", stored)
+        patch = ("PATCHFIELDS", *put[1:])
+        replies = client.pipeline([("WRITE", *put, *test), put, ("WRITE", *test), ("WRITE", *patch, *test)])
+        assert [str(reply).endswith("differs") for reply in replies] == [not holds, False, not holds, not holds]
+        assert not holds or all(isinstance(reply, int) for reply in replies)
+    assert "at most 64" in refusal(client, "WRITE", *test[:3], text + "y")
+
+
+def test_a_write_may_have_every_clause_whatever_their_words(client):
+    client.call("WRITE", *(word for n in range(1024) for word in open_account(f"account:{n}")))
+    product = words("ADDKEY account:1 exposure account:2 limit 1 OVER account:3 limit")
+    client.call(*client.ticket(), *product * 1024)
+    assert value(client, "account:1") == account(1000, 1024)
+    assert "too many clauses" in refusal(client, *client.ticket(), *product * 1025)
+    names = [f"f{field:063}" for field in range(256)]
+    client.declare(" INT ".join(["wide:? " + names[0], *names[1:]]) + " INT")
+    wide = ["PUTFIELDS", "wide:1", 256, *(word for name in names for word in (name, 0))]
+    assert "1179648 bytes" in refusal(client, "WRITE", *wide * 100)

@@ -160,7 +160,8 @@ def test_requests_past_each_limit_get_an_error_and_cost_no_memory(target):
                                (("WRITE", *["REMOVE", "k"] * 1025), "too many clauses"),
                                (("WRITE", *["PUT", "k", VALUE] * 5), "1048576"),
                                (("READ", *["k"] * 257), "too many keys"),
-                               (("READ", *["k"] * 100_000), "too many arguments")]:
+                               (("READ", *["k"] * 100_000), "too many keys"),
+                               (("READ", *["k"] * 200_000), "request too large")]:
             [error] = client.pipeline([request])
             assert error.code == "ERR" and cause in str(error)
         replies = client.pipeline([("MULTI",), *[("PUT", "k", VALUE)] * 800, ("EXEC",)], depth=8)

@@ -296,7 +296,8 @@ std::span<const FieldReading> Client::read_fields_batch(std::span<const FieldQue
 RecordPage Client::find_records(std::string_view pattern, Keys parts, std::string_view cursor,
                                 SequenceNumber after) {
   return state_->callers.mine().fields->find_records(
-      cursor, [&](std::string_view from) { return find(pattern, parts, from, after); },
+      {pattern, parts, cursor, after},
+      [&](const auto& own) { return find(own.pattern, own.parts, own.cursor, own.after); },
       state_->ranges<&Caller::aside>());
 }
 

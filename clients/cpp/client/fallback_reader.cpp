@@ -372,7 +372,8 @@ RecordPage FallbackReader::find_records(std::string_view pattern, Keys parts, st
                                         SequenceNumber after) {
   state_->begin_call();
   return state_->fields.find_records(
-      cursor, [&](std::string_view from) { return state_->find(pattern, parts, from, after); },
+      {pattern, parts, cursor, after},
+      [&](const auto& own) { return state_->find(own.pattern, own.parts, own.cursor, own.after); },
       state_->ranges());
 }
 

@@ -16,13 +16,15 @@ Write& on_bound(Write& write, std::string_view key, const Place& field, std::str
   return (write.*Clause)(key, field.word, bound_key, bound_field.word);
 }
 
-template <Write& (Write::*Clause)(std::string_view, Write::Values)>
+template <Write& (Write::*Clause)(std::string_view, Write::Values), bool IsWhole = true>
 Write& on_fields(Write& write, std::string_view key, PyObject* values) {
   Arguments arguments;
   const Ref pairs(PyMapping_Items(values));
   std::vector<NamedValue> named;
   for (const auto& [name, value] :
        arguments.as<std::vector<std::pair<std::string_view, PyObject*>>>(pairs.get())) {
+    // A record that was read has None for the fields that it lacks. The node judges whether it may.
+    if (value == Py_None && IsWhole) continue;
     PyIndex_Check(value) ? named.emplace_back(name, arguments.as<std::int64_t>(value))
                          : named.emplace_back(name, arguments.as<std::string_view>(value));
   }
@@ -73,7 +75,7 @@ void add_write(PyObject* module) {
   Class<Write>()
       .def<on_fields<&Write::put_fields>>("put_fields(key, values)")
       .def<on_fields<&Write::put_default_fields>>("put_default_fields(key, values)")
-      .def<on_fields<&Write::patch_fields>>("patch_fields(key, values)")
+      .def<on_fields<&Write::patch_fields, false>>("patch_fields(key, values)")
       .def<&Write::put>("put(key, value)")
       .def<&Write::put_default>("put_default(key, value)")
       .def<&Write::remove>("remove(key)")

@@ -11,9 +11,9 @@ _Event = TypeVar("_Event")
 
 class Write:
     """Clauses that run in order, all or none. Each method returns the Write. The node checks size limits."""
-    def put_fields(self, key: Data, values: Mapping[str, int | Data]) -> Write:
-        """Names every field of the key's layout, but may leave out those that were added last."""
-    def put_default_fields(self, key: Data, values: Mapping[str, int | Data]) -> Write:
+    def put_fields(self, key: Data, values: Mapping[str, int | Data | None]) -> Write:
+        """Names every field of the key's layout, but may leave out the last added ones, or give them None."""
+    def put_default_fields(self, key: Data, values: Mapping[str, int | Data | None]) -> Write:
         """Makes the record if the key is missing, and otherwise gives it only the fields that it lacks."""
     def patch_fields(self, key: Data, values: Mapping[str, int | Data]) -> Write: ...
     def put_int(self, key: Data, number: int) -> Write:

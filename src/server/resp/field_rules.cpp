@@ -44,10 +44,11 @@ void check_not_reserved(std::string_view key) {
   const Field& field = sized_field(layout, given.name);
   encoder.add({.verb = Verb::equals, .key = key, .offset = field.offset});
   std::size_t size = store(field, given.value, encoder.end());
-  // Only zeros follow a text's first.
-  if (field.type == layouts::Type::text && size > writes::kMaxEqualsBytes)
-    size = std::min(to_text({encoder.end(), size}).find('\0'), size - 1) + 1;
+  // Only zeros follow a text's first, so that one ends the comparison.
+  const bool is_long_text = field.type == layouts::Type::text && size > writes::kMaxEqualsBytes;
+  if (is_long_text) size = std::min(to_text({encoder.end(), size}).find('\0'), size);
   WriteTally::check_equals(size);
+  if (is_long_text) ++size;
   tally.add_bytes(size);
   encoder.extend(size);
 }
@@ -135,12 +136,14 @@ std::uint32_t FieldRules::raw_patch(std::string_view key, std::string_view name,
   return offset;
 }
 
-void FieldRules::check_raw_comparison(std::string_view key, std::uint32_t offset, std::size_t size) {
+void FieldRules::check_raw_comparison(std::string_view key, std::uint32_t offset, std::string_view bytes) {
   const Layout* const layout = layouts_->of_key(key);
-  if (!layout || !cuts_an_integer(*layout, offset, size)) return;
+  if (!layout || !misreads_an_integer(*layout, offset, bytes)) return;
   attempt([&] {
-    fail("ERR EQUALS with an offset compares bytes, and these are only part of an INT of {}: name the field",
-         quote(key));
+    fail(
+        "ERR EQUALS with an offset compares bytes, and these are only part of an INT of {}, or no integer: "
+        "name the field",
+        quote(key));
   });
 }
 

@@ -38,8 +38,8 @@ class FieldRules {
   }
   // For PATCH with a name. Returns the offset.
   std::uint32_t raw_patch(std::string_view key, std::string_view name, std::size_t size);
-  // For EQUALS with an offset. Digits must not pass for the low bytes of an integer.
-  void check_raw_comparison(std::string_view key, std::uint32_t offset, std::size_t size);
+  // For EQUALS with an offset. Digits must not pass for the bytes of an integer.
+  void check_raw_comparison(std::string_view key, std::uint32_t offset, std::string_view bytes);
   // For PUT and DEFAULT.
   [[gnu::always_inline]] void check_raw_value(std::string_view key) {
     if (layouts_->of_key(key) || key == layouts::kLayoutsKey) refuse_raw(key, false);

@@ -13,6 +13,8 @@ constexpr std::string_view kNoLength = "ERR Protocol error: expected '$' and the
 // So much of a long line is kept back, since its end tells whether it is HTTP.
 constexpr std::size_t kHttpEndBytes = std::string_view(" HTTP/1.1\r").size();
 
+constexpr std::size_t kLeastWordBytes = std::string_view("$0\r\n\r\n").size(), kManyWords = 4096;
+
 enum class Scan { found, incomplete, malformed };
 
 // Reads a line such as "$12\r\n" at `at`, and moves past it.
@@ -155,12 +157,12 @@ Parsed Parser::parse_array(std::string_view input) {
   if (const Scan scan = scan_length(at, input.end(), '*', count); scan != Scan::found) {
     return stopped(scan, "ERR Protocol error: invalid array length");
   }
-  if (count > kMaxRequestWords) {
-    return {Parsed::oversized,
-            scanned(),
-            "ERR too many arguments: a write takes at most 1024 clauses, and a read 256 keys",
-            {0, count}};
-  }
+  if (count > kMaxRequestBytes / kLeastWordBytes)
+    return {Parsed::oversized, scanned(), kRequestTooLarge, {0, count}};
+  // Each try starts from the first word, so none is made that is sure to fail.
+  if (const std::size_t least = scanned() + count * kLeastWordBytes;
+      count > kManyWords && least > input.size())
+    return {Parsed::incomplete, least};
   const char* const limit = input.begin() + std::min(input.size(), kMaxRequestBytes);
   const std::span words = room_for(count);
   for (std::string_view& word : words) {

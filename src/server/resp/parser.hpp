@@ -11,15 +11,16 @@
 
 namespace tidecast::resp {
 
-// The largest write, with its verbs, numbers and framing.
+// The largest write, with its verbs, numbers and framing. The names of fields can pass it sooner.
 constexpr std::size_t kMaxRequestBytes = kMaxWriteBytes + 128 * kMaxClauses;
-constexpr std::size_t kMaxRequestWords = 5 + 5 * kMaxClauses;  // With a sum, and WRITE INMULTI TICKET ticket.
 constexpr std::size_t kMaxInlineBytes = 64 * 1024;
 
 constexpr std::string_view kArgumentTooLarge =
     "ERR argument too large: the limit is 262144 bytes for a value, and 1024 for a key";
 constexpr std::string_view kRequestTooLarge =
-    "ERR request too large: the limit is 1048576 bytes of keys and values in a write";
+    "ERR request too large: the limit is 1179648 bytes with the names of fields and the framing, of which "
+    "1048576 may be keys and values";
+static_assert(kMaxRequestBytes == 1179648);
 
 // What is left of an oversized request. It is passed over as it arrives, and never stored.
 struct Remainder {

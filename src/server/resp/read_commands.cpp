@@ -196,6 +196,18 @@ std::size_t encoded_size(const GroupPage& page) {
   return size;
 }
 
+// Layouts that have changed since a page know nothing of one that was dropped.
+bool may_have_lost_names(const Context& context, const GroupPage& page) {
+  const auto is_named = [&](std::string_view key) {
+    return layouts::active_at(context.names.layouts(), key, page.sequence.value) != nullptr;
+  };
+  if (context.names.version() == layouts::Version::none || std::ranges::all_of(page.keys, is_named))
+    return false;
+  const table::Key key = context.table.key(table::Space::user, layouts::kLayoutsKey);
+  const table::View::Place place = context.table.locate(key);
+  return !place || context.table.changed_since(place.offset, key.hash, page.sequence.value);
+}
+
 // A read that is made, and encoded a value at a time, on a thread of its own.
 struct LargeRead {
   Services& services;
@@ -531,6 +543,10 @@ Wait Session::find(Words words) {
   if (!is_raw()) {
     if (const Reading later = context_.names.refresh(page.sequence, ranges_of(context_.reader)); !later)
       return refuse_read(later, wanted);
+    if (may_have_lost_names(context_, page)) {
+      end_waiting_read();
+      return refuse_read({.refusal = Refusal::stale, .reason = table::Viewer::kBusy}, wanted);
+    }
     const plain::Values shown(context_.names.layouts(), page.sequence.value);
     for (const std::string_view key : page.keys) names_size += shown.overhead(key);
   }

@@ -78,7 +78,7 @@ TEST_F(Sums, ADamagedSumOfAFirstRequestIsNoUnknownCommand) {
 
 TEST_F(Sums, ARequestIsTooLargeOnlyIfItsSumHolds) {
   for (const auto& words :
-       {put("k", std::string(kMaxValueBytes + 1, 'v')), std::vector<std::string>(99'999, "v")}) {
+       {put("k", std::string(kMaxValueBytes + 1, 'v')), std::vector<std::string>(199'999, "v")}) {
     std::string bytes = summed(2, words);
     const std::string answer = answer_to(bytes + summed(3, {"PING"})),
                       error = answer.substr(0, answer.find('\n') + 1);

@@ -72,8 +72,7 @@ std::size_t Transaction::size_of(Reader::Ranges ranges) {
 
 void Transaction::keep(Words words) {
   for (const std::string_view word : words) {
-    // Numbers padded with zeros are the one way to come this far with too much.
-    if (words_.size() + word.size() > kMaxRequestBytes) fail("ERR transaction too large");
+    if (words_.size() + word.size() > kMaxRequestBytes) fail("{}", kRequestTooLarge);
     words_.append(to_text(bytes_of(static_cast<std::uint32_t>(word.size()))));
     words_.append(word);
   }

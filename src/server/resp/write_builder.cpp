@@ -238,7 +238,7 @@ class WriteBuilder::Build {
     Word::Digits digits;
     const writes::Clause clause{Verb::equals, key, value.text(digits), to_offset(field)};
     add(clause);
-    rules_.check_raw_comparison(key, clause.offset, clause.bytes.size());
+    rules_.check_raw_comparison(key, clause.offset, clause.bytes);
   }
 
   // An earlier release took any int64, and may have applied this write.

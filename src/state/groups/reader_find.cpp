@@ -46,7 +46,8 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
 RecordPage Reader::find_records(std::string_view pattern, Keys parts, std::string_view cursor,
                                 SequenceNumber after) {
   return state_->fields.find_records(
-      cursor, [&](std::string_view from) { return find(pattern, parts, from, after); },
+      {pattern, parts, cursor, after},
+      [&](const auto& own) { return find(own.pattern, own.parts, own.cursor, own.after); },
       State::ranges_of(*this));
 }
 

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <utility>
 
+#include "tidecast/client.hpp"
+
 namespace tidecast::layouts {
 namespace {
 
@@ -160,7 +162,7 @@ std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& 
   for (const FieldQuery& query : queries) fields += query.fields.size();
   Query* const asked = room_for(queries_, count + 2) + 1;
   const char** const objections = room_for(objections_, count);
-  for (bool has_ends = count >= kLeastForEnds;; has_ends = false) {
+  for (bool has_ends = count >= kLeastForEnds && count + 2 <= kMostBatchQueries;; has_ends = false) {
     Cursor next{room_for(ranges_, fields + count), room_for(places_, fields)};
     for (std::size_t at = 0; at < count; ++at) {
       const Range* const first = next.range;
@@ -266,16 +268,31 @@ RecordReading FieldReader::read_records(SequenceNumber after, Reader::Keys keys,
   return {reading, records_};
 }
 
-RecordPage FieldReader::find_records(std::string_view cursor,
-                                     const std::function<GroupPage(std::string_view)>& find,
-                                     const Read& read) {
-  const GroupPage page = find(kept_cursor_.assign(cursor));
-  if (!page) return {page};
-  if (const Reading later = refresh(page.sequence, read); !later) return {{later, {}, kept_cursor_}};
-  records_.clear();
-  for (std::size_t at = 0; at < page.keys.size(); ++at)
-    records_.emplace_back(active_at(*layouts_, page.keys[at], page.sequence.value), page.values[at]);
-  return {page, records_};
+RecordPage FieldReader::find_records(const Search& search, const Find& find, const Read& read) {
+  kept_cursor_.assign(search.cursor);
+  kept_words_.assign(search.pattern);
+  for (const std::string_view part : search.parts) kept_words_.append(part);
+  kept_parts_.clear();
+  const char* word = kept_words_.data() + search.pattern.size();
+  for (const std::string_view part : search.parts)
+    kept_parts_.emplace_back(std::exchange(word, word + part.size()), part.size());
+  Search kept{{kept_words_.data(), search.pattern.size()}, kept_parts_, kept_cursor_, search.after};
+
+  // Later layouts know nothing of one that was dropped. So a page with a key that they do not name is taken
+  // again, until the layouts are the same before it and after it.
+  for (std::optional<Version> before;; before = version_) {
+    const GroupPage page = find(kept);
+    if (!page) return {page};
+    const Reading later = refresh(page.sequence, read);
+    if (!later) return {{later, {}, kept_cursor_}};
+    records_.clear();
+    for (std::size_t at = 0; at < page.keys.size(); ++at)
+      records_.emplace_back(active_at(*layouts_, page.keys[at], page.sequence.value), page.values[at]);
+    if (std::ranges::all_of(records_, &Record::has_layout) || later.sequence.value == page.sequence.value ||
+        version_ == before.value_or(Version::none))
+      return {page, records_};
+    kept.after = later.sequence;
+  }
 }
 
 }  // namespace tidecast::layouts

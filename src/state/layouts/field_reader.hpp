@@ -58,9 +58,15 @@ class FieldReader {
     return read_fields({&query, 1}, read).front();
   }
   RecordReading read_records(SequenceNumber after, Reader::Keys keys, const Read& read);
-  // `find` gives a page from that cursor, which `read` must leave intact.
-  RecordPage find_records(std::string_view cursor, const std::function<GroupPage(std::string_view)>& find,
-                          const Read& read);
+  struct Search {
+    std::string_view pattern;
+    Reader::Keys parts;
+    std::string_view cursor;
+    SequenceNumber after;
+  };
+  // Gives a page, which `read` must leave intact.
+  using Find = std::function<GroupPage(const Search&)>;
+  RecordPage find_records(const Search& search, const Find& find, const Read& read);
 
   // If this is served, layouts() are those of its number, which is no lower than `after`.
   Reading refresh(SequenceNumber after, const Read& read);
@@ -114,6 +120,7 @@ class FieldReader {
   std::string kept_words_, kept_cursor_;  // Copies of the arguments.
   std::vector<tidecast::Field> kept_fields_, whole_values_;
   std::vector<FieldQuery> kept_queries_;
+  std::vector<std::string_view> kept_parts_;
 
   std::vector<Reading> refusals_;
   std::vector<FieldReading> readings_;

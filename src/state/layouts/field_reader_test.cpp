@@ -223,14 +223,34 @@ TEST_F(FieldReaderTest, APageThatIsOlderThanALayoutIsNotDecodedByIt) {
   const std::string_view key = "a:1";
   const std::optional<std::string_view> value = "10000000";
   for (const std::uint64_t at : {4, 5}) {
-    const auto find = [&](auto) {
+    const auto find = [&](const FieldReader::Search& search) {
+      if (search.after != 0) return GroupPage{{.sequence = search.after}};  // The key has gone.
       return GroupPage{{.sequence = at, .values = {&value, 1}}, {&key, 1}, "next"};
     };
     is_stale = false;
-    EXPECT_EQ(reader.find_records("", find, read).records[0].has_layout(), at == 5);
+    EXPECT_EQ(std::ranges::count_if(reader.find_records({}, find, read).records, &Record::has_layout),
+              at == 5);
     is_stale = true;
-    EXPECT_EQ(reader.find_records("from", find, read).cursor, "from");
+    EXPECT_EQ(reader.find_records({.cursor = "from"}, find, read).cursor, "from");
   }
+}
+
+TEST_F(FieldReaderTest, NoPageLosesItsFieldsToALaterDrop) {
+  const std::string entry = Layouts().with(active({"a:?", "limit", "INT"}, 5)).without("a:?").entry();
+  keys[std::string(kLayoutsKey)] = entry;
+  const std::string_view key = "a:1";
+  const std::optional<std::string_view> typed = "10000000", raw = "raw";
+  std::string part = "7";
+  const std::string_view parts = part;
+  const auto find = [&](const FieldReader::Search& search) {
+    EXPECT_EQ(search.parts[0], "7");
+    part = "!";  // It lay in the last result.
+    const std::uint64_t at = search.after == 0 ? 6 : number++;
+    return GroupPage{{.sequence = at, .values = {at == 6 ? &typed : &raw, 1}}, {&key, 1}};
+  };
+  const RecordPage page = reader.find_records({.parts = {&parts, 1}}, find, read);
+  EXPECT_EQ(page.sequence, 9);
+  EXPECT_EQ(page.values[0], raw);
 }
 
 TEST(Record, APatchSetsTheFieldsThatItCovers) {

@@ -79,12 +79,17 @@ std::size_t make_record(const Layout& layout, std::span<const Given> values, std
   return end;
 }
 
-bool cuts_an_integer(const Layout& layout, std::uint32_t offset, std::size_t size) {
-  const auto is_inside = [&](std::uint32_t edge) {
-    const Field* const field = layout.field_over(edge);
-    return field && field->type == Type::integer && field->offset != edge;
-  };
-  return size > 0 && (is_inside(offset) || is_inside(offset + size));
+bool misreads_an_integer(const Layout& layout, std::uint32_t offset, std::string_view bytes) {
+  for (std::size_t at = 0; at < bytes.size();) {
+    const Field* const field = layout.field_over(offset + at);
+    if (!field) break;
+    if (field->type == Type::integer) {
+      const std::optional<Value> given = field->in_range(bytes.substr(at, field->size));
+      if (field->offset != offset + at || !given || !is_integer(given->number)) return true;
+    }
+    at = std::size_t{field->offset} + field->size - offset;
+  }
+  return false;
 }
 
 std::string why_unfit(const Layout& layout, std::string_view value) {

@@ -56,8 +56,9 @@ class RecordMaker {
   std::unique_ptr<std::byte[]> room_ = std::make_unique_for_overwrite<std::byte[]>(kMaxValueBytes);
 };
 
-// Whether those bytes of a record hold part of an integer, but not all of it.
-bool cuts_an_integer(const Layout& layout, std::uint32_t offset, std::size_t size);
+// Whether those bytes, at that place in a record, cover only part of an INT, or give one what no integer is.
+// Digits always do one or the other.
+bool misreads_an_integer(const Layout& layout, std::uint32_t offset, std::string_view bytes);
 
 // Why no words could have made that value. Empty if some could.
 std::string why_unfit(const Layout& layout, std::string_view value);

@@ -171,7 +171,9 @@ Bytes Evaluator::read_compared(const Draft::Step& step) {
   require(step.verb == Verb::equals && slot.size <= compared_.size(), "EQUALS is within its limit");
   const MutableBytes value = std::span(compared_).first(slot.size);
   if (const std::byte* const stored = found_[step.slot].bytes) copy_bytes({stored, slot.size}, value);
-  overlay(last_effect(step.source), slot.offset, value);
+  const std::size_t head = std::min(value.size(), kMaxEqualsBytes);
+  overlay(last_effect(step.source), slot.offset, value.first(head));
+  if (head < value.size()) overlay(last_effect(step.source), slot.offset + head, value.subspan(head));
   return value;
 }
 

@@ -12,7 +12,7 @@ bool means_the_same(const EncodedClause& clause, const Layout* then, const Layou
   const Verb verb = clause.verb();
   if (verb == Verb::remove || verb == Verb::unchanged || verb == Verb::absent || verb == Verb::exists)
     return true;
-  if (verb == Verb::equals && now && cuts_an_integer(*now, clause.offset(), clause.bytes().size()))
+  if (verb == Verb::equals && now && misreads_an_integer(*now, clause.offset(), to_text(clause.bytes())))
     return false;
   if (then && then->is_active)
     return now && now->is_active && then->is_start_of(*now) && now->required <= then->required;

@@ -75,6 +75,7 @@ constexpr std::int64_t kFurtherField = 1;
 // EQUALS is for flags, states and tags. It reads eight bytes at a time on the thread that decides every
 // write.
 constexpr std::size_t kMaxEqualsBytes = 64;
+constexpr std::size_t kMostComparedBytes = kMaxEqualsBytes + 1;  // With the zero that ends a text.
 
 struct Clause {
   Verb verb{};

@@ -65,7 +65,11 @@ int main(int argc, char** argv) {
   const tidecast_field limit = {keys[0], "limit"}, unknown = {keys[0], "none"};
 
   tidecast_write* write = tidecast_write_new();
-  tidecast_write_fields(write, TIDECAST_PUT, "a:7:x", 5, all, 4);
+  const tidecast_value as_read[] = {
+      all[0], all[1], all[2], all[3], {.name = "fees", .type = TIDECAST_MISSING}};
+  check(tidecast_write_fields(write, TIDECAST_PATCH, "a:7:x", 5, as_read, 5) < 0);
+  tidecast_write_clear(write);
+  check(tidecast_write_fields(write, TIDECAST_PUT, "a:7:x", 5, as_read, 5) == 0);
   check(tidecast_client_write(client, write)->status == TIDECAST_APPLIED);
   tidecast_write_clear(write);
   check(tidecast_write_fields(write, TIDECAST_ADD, "a:7:x", 5, &halted, 1) < 0);
