@@ -106,6 +106,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 | [layouts.md](layouts.md) | How can guards take only declared integers, while layouts change under running writers? |
+| [layout-identity.md](layout-identity.md) | How is a change of a layout made only once, although it takes many steps and no request number? |
 | [fills-in-one-write.md](fills-in-one-write.md) | How does a write compute, branch and see the time, and how is a failed guard explained? |
 | [stored-bounds-and-names.md](stored-bounds-and-names.md) | How does a guard read a second key, and what can the record of a name prove? |
 | [recent-forgets.md](recent-forgets.md) | How is a late copy told from a new request, once its name has left the table? |

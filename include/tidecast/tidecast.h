@@ -201,7 +201,7 @@ void tidecast_write_clear(tidecast_write* write);
 int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
                           int64_t number, const char* bytes, size_t size);
 /* The same by name. PUT, DEFAULT and PATCH take a record's fields. ADD, AT_MOST, AT_LEAST, EQUALS and
- * RECENT take one. */
+ * RECENT take one. PUT and DEFAULT leave out a value that is TIDECAST_MISSING. */
 int tidecast_write_fields(tidecast_write* write, int verb, const char* key, size_t key_size,
                           const tidecast_value* values, size_t count);
 /* AT_MOST_KEY or AT_LEAST_KEY, by name. */

@@ -230,7 +230,8 @@ def test_the_check_and_the_adoption_agree(lab):
         client.call("PUT", f"kind{kind}:1", int64(70_000))
         lab.converge(client.call("PUT", f"kind{kind}:2", stored))
         assert on(lab, "layout", "check", *layouts, check=False).returncode == status, stored
-        assert on(lab, "layout", "declare", "--adopt", *layouts, check=False).returncode == (status != 0), stored
+        adoption = on(lab, "layout", "declare", "--adopt", *layouts, check=False)
+        assert adoption.returncode == (status != 0), stored
     for command in ("check", "declare"):
         assert "only gain fields" in refusal(lab, "layout", command, "new:? a INT b INT", "new:? a INT")
         assert "needs a size" in refusal(lab, "layout", command, "new:? a INT", "new:? a INT b TEXT")

@@ -194,7 +194,8 @@ def test_equals_takes_the_longest_text_in_a_longer_field(client):
         put = ("PUTFIELDS", "order:9", 1, "digest", stored)
         patch = ("PATCHFIELDS", *put[1:])
         replies = client.pipeline([("WRITE", *put, *test), put, ("WRITE", *test), ("WRITE", *patch, *test)])
-        assert [str(reply).endswith("differs") for reply in replies] == [not holds, False, not holds, not holds]
+        differ = [str(reply).endswith("differs") for reply in replies]
+        assert differ == [not holds, False, not holds, not holds]
         assert not holds or all(isinstance(reply, int) for reply in replies)
     assert "at most 64" in refusal(client, "WRITE", *test[:3], text + "y")
 
@@ -209,3 +210,10 @@ def test_a_write_may_have_every_clause_whatever_their_words(client):
     client.declare(" INT ".join(["wide:? " + names[0], *names[1:]]) + " INT")
     wide = ["PUTFIELDS", "wide:1", 256, *(word for name in names for word in (name, 0))]
     assert "1179648 bytes" in refusal(client, "WRITE", *wide * 100)
+
+
+def test_if_counts_a_patch_of_scattered_fields_as_one(client):
+    client.call("WRITE", *open_account())
+    client.call(*words("WRITE IF 1 EXISTS account:9 PATCHFIELDS account:9 2 limit 0 state shut "
+                       "ADD account:7 exposure 100"))
+    assert value(client, "account:7") == account(1000, 100)

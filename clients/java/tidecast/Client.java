@@ -187,13 +187,13 @@ public final class Client extends Session {
         Library.tidecast_client_declare(session, Library.terminated(pattern), Library.terminated(fields), at));
   }
 
-  /** The same over keys that exist, if all their values fit. */
+  /** The same over keys that exist, if {@code tidecast layout check} would find nothing wrong with them. */
   public SequenceNumber adopt(String pattern, String fields) {
     return numberFrom((session, at) ->
         Library.tidecast_client_adopt(session, Library.terminated(pattern), Library.terminated(fields), at));
   }
 
-  /** Only while no key matches. */
+  /** Only while no key matches. It needs the client's name, and takes that as a write does. */
   public SequenceNumber dropLayout(String pattern) {
     return numberFrom((session, at) -> Library.tidecast_client_drop_layout(session, Library.terminated(pattern), at));
   }

@@ -154,7 +154,7 @@ class Client(NodeSource):
         return self._native.declare(pattern, fields)
 
     def adopt(self, pattern: str, fields: str) -> SequenceNumber:
-        """The same over keys that exist, if all their values fit."""
+        """The same over keys that exist, if `tidecast layout check` would find nothing wrong with them."""
         return self._native.adopt(pattern, fields)
 
     def drop_layout(self, pattern: str) -> SequenceNumber:

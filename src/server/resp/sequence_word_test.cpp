@@ -29,6 +29,8 @@ TEST_F(SequenceWord, AWriteWhoseBookTheNodeCannotYetTellIsSentElsewhere) {
   const TestClient early = connect(), other = connect();
   EXPECT_EQ(early.ask(write), "-NOTPRIMARY 127.0.0.1:9");
   early.expect("MULTI\n" + write + "DISCARD\n", "+OK\r\n+QUEUED\r\n+OK\r\n");
+  EXPECT_EQ(connect().ask("WRITE ONCE desk 1 CLAIM 000000000000dead:1 PUTINT no_layout 1\n"),
+            "-NOTPRIMARY 127.0.0.1:9");
   EXPECT_EQ(other.ask("WRITE UNCHANGED k 000000000000b00c:1\n"), ":1");
   node->log.service.source().set_ancestors({});
   EXPECT_EQ(other.ask(write), ":2");
