@@ -101,6 +101,7 @@ class Voter final : Host {
   bool can_save_snapshot() override { return true; }
   void save_snapshot(Bytes /*bytes*/) override {}
   bool sync_snapshot() override { return true; }
+  void stop_saving_snapshot() override {}
   void hide_table() override {}
   void show_table(const log::Point& /*applied*/, Position /*end*/, snapshot::Agreement /*agreed*/) override {}
   void show_log(const LogStatus& /*status*/) override {}

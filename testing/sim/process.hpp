@@ -119,6 +119,7 @@ class Process final : public Port, public replication::Host {
   bool can_save_snapshot() override { return world_.now() >= saves_at_ && drive_->has_room_for_table(); }
   void save_snapshot(Bytes bytes) override;
   bool sync_snapshot() override;
+  void stop_saving_snapshot() override { received_.clear(); }
   void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) override;
   void hide_table() override { feed_.abort(); }
   void show_log(const LogStatus& status) override;

@@ -192,6 +192,9 @@ std::vector<std::string> warnings(const Survey& survey) {
   std::vector<std::string> found;
   const std::size_t sound = std::ranges::count_if(survey.nodes, is_sound_voter);
   if (are_writes_stalled(survey)) found.push_back(stalled_writes(survey));
+  if (survey.is_making_room)
+    found.emplace_back(
+        "Writers are slowed until a node has caught up, which it could not at their full rate.");
   if (survey.is_partial) {
     found.push_back(unreachable_primary(survey));
   } else if (!survey.primary) {

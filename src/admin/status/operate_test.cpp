@@ -58,6 +58,11 @@ TEST(Stop, NeedsVotersThatHaveAppliedWhatThePrimaryHad) {
   EXPECT_TRUE(may_stop(survey_of(ahead, 5, {{0, kCurrent}, {1, kCurrent}, {2, kCurrent}}), 3));
 }
 
+TEST(Warnings, SayThatWritersMakeRoom) {
+  EXPECT_THAT(warnings(survey_of(fmt::format("{}making_room:1\r\n", kLeading), 9)),
+              testing::ElementsAre(HasSubstr("Writers are slowed until a node has caught up")));
+}
+
 TEST(Warnings, NameEachCauseAndItsNodes) {
   EXPECT_THAT(warnings(survey_of(kLeading, 9)), testing::IsEmpty());
   constexpr std::string_view kTroubled = "trouble:one | two\r\n";

@@ -187,6 +187,7 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .frames_retransmitted = info.number("frames_retransmitted"),
                 .writes_stalled_ms = info.number("writes_stalled_ms"),
                 .writes_wait_for = std::string(info.text("writes_wait_for")),
+                .is_making_room = info.number("making_room") != 0,
                 .other_version_frames = ignored_lately("other_version"),
                 .unauthentic_frames = ignored_lately("unauthentic"),
                 .cluster = std::string(info.text("cluster_id")),

@@ -78,6 +78,7 @@ struct Survey {
   std::uint64_t frames_retransmitted = 0;
   std::uint64_t writes_stalled_ms = 0;
   std::string writes_wait_for;  // Before they are admitted.
+  bool is_making_room = false;
   // These two are counts since the node started, but zero unless it has ignored one lately.
   std::uint64_t other_version_frames = 0;
   std::uint64_t unauthentic_frames = 0;

@@ -269,7 +269,8 @@ std::uint64_t Checkpointer::most_carried_bytes() const {
   const std::uint64_t allowed =
       totals_.retained_bytes + 2 * options_.checkpoint_after + 3 * totals_.table_bytes;
   const std::uint64_t taken = catalog_.summary().file_bytes + stream_bytes_;
-  return std::max(allowed - std::min(allowed, taken), kLeastCarriedBytes);
+  // A folder that is left from a larger table is over that size, and only this checkpoint can shrink it.
+  return std::max({allowed - std::min(allowed, taken), totals_.table_bytes.load(), kLeastCarriedBytes});
 }
 
 bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop) {

@@ -138,19 +138,19 @@ TEST_F(PauseTest, ItsCheckpointStaysSmallThoughWritesOutrunTheDisk) {
   voter.until([&] { return voter.progress.resumable == voter.end; });
 }
 
-// The table holds 8 MB.
 class PauseUnderWrites : public PauseTest {
  protected:
   // Whether the log can resume before the disk has written 40 MB, while writes come at that share of its
   // rate.
   bool ends_under(std::uint64_t percent) {
     Voter voter(Options{.folder = options.folder, .checkpoint_after = 1 << 20, .retain_log = 0});
-    log.keys = 10'000;
-    for (int record = 0; record < 10; ++record) {
+    log.keys = keys;
+    for (int record = 0; record < records; ++record) {
       log.write(8, 100'000);
       voter.sync(log);
       voter.apply();
     }
+    if (tells_table_bytes) voter.disk.set_table_bytes(voter.table.used());
     Log later(2);
     later.write(1, 50'000);
     constexpr std::uint64_t kMost = 40'000'000;
@@ -172,9 +172,22 @@ class PauseUnderWrites : public PauseTest {
     set_hook({});
     return answered < kMost;
   }
+
+  // The table holds 8 MB.
+  int records = 10;
+  std::size_t keys = 10'000;
+  bool tells_table_bytes = false;
 };
 
 TEST_F(PauseUnderWrites, ItEndsOnADiskThatIsOverTwiceAsFast) { EXPECT_TRUE(ends_under(40)); }
+
+// As after a purge, the folder holds far more than a table of this size needs.
+TEST_F(PauseUnderWrites, ItEndsOnSuchADiskThoughTheFolderIsOverItsSize) {
+  records = 75;
+  keys = 140;
+  tells_table_bytes = true;
+  EXPECT_TRUE(ends_under(45));
+}
 
 TEST_F(PauseUnderWrites, ItEndsOnADiskThatIsALittleFaster) {
   const bool has_ended = ends_under(90);

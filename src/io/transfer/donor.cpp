@@ -144,7 +144,7 @@ void Donor::give_rest(Outlet& outlet, snapshot::SnapshotWriter& writer) const {
   using Step = snapshot::SnapshotWriter::Step;
   Pump pump("donor scan", {}, [&](Intake& intake, const std::stop_token& stop) {
     const Sink sink = [&](Bytes bytes) {
-      copy_bytes(bytes, intake.await_room(bytes.size(), stop));
+      copy_bytes(bytes, intake.await_room(bytes.size(), kMaxMessageBytes, stop));
       intake.fill(bytes.size());
     };
     Instant worked = Clock::now();

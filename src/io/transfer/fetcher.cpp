@@ -73,7 +73,9 @@ void Fetcher::start_pump() try {
     copy_bytes(Bytes(buffer_).first(back_).subspan(front_), intake.room());
     intake.fill(back_ - front_);
     for (;;) {
-      const MessageHeader header = inlet_->receive(intake.await_room(kMaxMessageBytes, stop).data());
+      const MutableBytes room =
+          intake.await_room(kMaxMessageBytes, snapshot::kMaxBlockBytes + kMaxMessageBytes, stop);
+      const MessageHeader header = inlet_->receive(room.data());
       if (header.kind != MessageKind::bytes) continue;
       intake.fill(header.size);
       received_ += header.size;

@@ -21,8 +21,10 @@ void sleep_until(Doorbell& doorbell, const std::stop_token& stop, const Conditio
 
 }  // namespace
 
-MutableBytes Intake::await_room(std::size_t least, const std::stop_token& stop) {
-  sleep_until(consumed_, stop, [&] { return room().size() >= least; });
+MutableBytes Intake::await_room(std::size_t least, std::size_t unit, const std::stop_token& stop) {
+  sleep_until(consumed_, stop, [&] {
+    return room().size() >= least && peek().size() < unit + lead_.bytes(Clock::now(), position());
+  });
   return room();
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/doorbell.hpp"
 #include "log/ring.hpp"
+#include "transfer/lead.hpp"
 
 namespace tidecast::transfer {
 
@@ -16,7 +17,9 @@ class Intake {
       : ring_(ring), filled_(filled), consumed_(consumed), front_(start), back_(start) {}
 
   MutableBytes room() const { return ring_.range(back_, front_.load() + ring_.size()); }
-  MutableBytes await_room(std::size_t least, const std::stop_token& stop);
+  // It also waits while more than a Lead is waiting to be consumed, unless that is under `unit`, which is the
+  // most that the other thread needs at once.
+  MutableBytes await_room(std::size_t least, std::size_t unit, const std::stop_token& stop);
   // That many bytes of the room have been written.
   void fill(std::size_t bytes);
   // Nothing more will come.
@@ -36,6 +39,7 @@ class Intake {
   std::atomic<Position> front_;
   std::atomic<Position> back_;
   std::atomic<bool> is_closed_{false};
+  Lead lead_;
 };
 
 }  // namespace tidecast::transfer

@@ -9,6 +9,8 @@ namespace {
 
 // A smaller part is not worth a message and a packet of its own.
 constexpr std::size_t kLeastSentAtOnce = 32 * 1024;
+// Of a snapshot, for the reason that Lead gives. It lasts a link of 10 Gbit/s for most of a nap.
+constexpr int kMostUnsent = 512 * 1024;
 
 // However slow the throttle, each of a donor's transfers gets a turn well within its fetcher's patience.
 std::size_t message_size_for(const Options& options) {
@@ -27,7 +29,9 @@ Outlet::Outlet(Accepted& guest, const Options& options, Throttle& throttle, cons
       throttle_(throttle),
       yields_(options.yields),
       most_per_message_(message_size_for(options)) {
-  if (guest.want == MessageKind::want_snapshot) socket_.prefer_naps();
+  if (guest.want != MessageKind::want_snapshot) return;
+  socket_.prefer_naps();
+  socket_.limit_unsent(kMostUnsent);
 }
 
 void Outlet::send_bytes(Bytes bytes) {

@@ -1,5 +1,7 @@
 #include "transfer/socket.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -55,6 +57,10 @@ std::size_t Socket::receive_arrived(MutableBytes room) {
   if (received > 0) last_received_ = Clock::now();
   if (Clock::now() - last_received_ > idle_limit_) fail("nothing moved for {} ms", idle_limit_ / 1ms);
   return std::max<ssize_t>(received, 0);
+}
+
+void Socket::limit_unsent(int bytes) {
+  setsockopt(fd_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
 }
 
 void Socket::await_bytes() { await(POLLIN); }

@@ -28,6 +28,8 @@ class Socket {
   const std::stop_token& stop() const { return stop_; }
   // For a stream whose rate matters more than its delay.
   void prefer_naps() { prefers_naps_ = true; }
+  // send() waits while the kernel has so many bytes that are not yet on their way.
+  void limit_unsent(int bytes);
 
  private:
   short wait_for(short events, Duration most) const;

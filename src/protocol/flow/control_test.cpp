@@ -443,6 +443,29 @@ TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
   EXPECT_EQ(Duration(reports[0].gap_ns), kTiming.widest_gap());
 }
 
+// Each record takes 20 turns to receive, and one more to apply.
+TEST(Monitor, CountsTheTurnsThatReceiveALargeRecord) {
+  Monitor monitor(kTiming, kVoters);
+  const freshness::Stamper stamper(0);
+  std::optional<Report> last;
+  Position sent, applied;
+  for (int turn = 1; turn < 2000; ++turn) {
+    const Instant now = Instant{1000s} + turn * 10us;
+    const bool applies = turn % 21 == 0;
+    const Position before = applied;
+    if (applies) {
+      applied = sent;
+    } else {
+      sent = sent + 9000;
+      monitor.on_frame(stamper.at(now), {10'000, 60}, 9000, false);
+    }
+    const Monitor::State state{sent, applied, before, applied, false, true, false, !applies};
+    if (const auto report = monitor.on_turn(now, state)) last = report;
+    monitor.on_turn_ended(now + 10us);
+  }
+  EXPECT_NEAR(last.value_or(Report{}).capacity, 20 * 9000 / 210e-6, 5e7);
+}
+
 // A replica on a shared core has one turn of 10 us in every `round`, and a frame comes in every 60 us.
 std::optional<Report> last_report_of_sharer(Duration round, bool is_paced) {
   Monitor monitor(kTiming, kVoters);

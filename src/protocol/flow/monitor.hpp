@@ -57,6 +57,7 @@ class Monitor {
     bool is_far_behind = false;
     bool is_serving = true;
     bool drops_frames = false;
+    bool has_part_of_a_record = false;
   };
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
@@ -74,11 +75,12 @@ class Monitor {
   static constexpr std::uint64_t kWorthConfirming = 6 * 1024;
 
   struct Round {
-    Duration time{}, busy{};  // It is busy in the turns that apply something.
+    Duration time{}, busy{};  // It is busy in the turns that apply something, or take part of a record.
     std::uint64_t applied = 0, received = 0;
   };
 
   Duration rest_before(Instant now) const;
+  Duration idle_before(Instant now) const;
   std::optional<Report> end_round(Instant now, bool is_far_behind, bool drops_frames);
   bool take_turn(Instant now);
   bool is_link_busy() const;
@@ -97,6 +99,8 @@ class Monitor {
   Instant last_turn_;
   std::optional<Instant> turn_ended_;
   bool left_work_ = false;          // The last turn could have applied more.
+  bool has_received_ = false;       // Bytes of the log, in this turn.
+  bool took_part_ = false;          // The last turn did, of a record that takes several.
   Duration busy_turn_{};            // The length of the last turn that applied something.
   std::uint64_t last_applied_ = 0;  // By the last turn.
   std::uint64_t unapplied_ = 0;     // What the last busy turn found to apply.

@@ -48,6 +48,7 @@ class Pace {
     has_held_writer_ = true;
   }
   bool is_overload() const { return room_.is_overload(); }
+  bool makes_room() const { return room_.is_made(); }
   // By a writer or a repair.
   bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
 

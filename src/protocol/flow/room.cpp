@@ -20,22 +20,25 @@ double rise(auto from, auto to) { return static_cast<double>(to) - static_cast<d
 std::optional<double> Room::end_round(Instant now, const Round& round) {
   measure_overload(now, round);
   std::erase_if(records_, [&](const auto& each) { return now > each.second.heard + memory_; });
-  pace_.reset();
+  const bool was_free = !std::exchange(pace_, std::nullopt);
   for (const Laggard& laggard : round.laggards) {
     Record& record = records_[laggard.node];
+    record.span.was_free &= was_free;
     if (now > std::exchange(record.heard, now) + span_) {
       record.span = {now, laggard.backlog};
       record.intake = record.capacity = 0;
+      record.lost_spans = 0;
     } else if (now >= record.span.began + span_) {
       end_span(now, record, laggard.backlog);
     }
-    const auto pace = pace_for(now, record, laggard);
+    const double held = now < record.tries.rests_until ? 0 : load_on(laggard.node, record);
+    const auto pace = pace_for(held, record, laggard);
     record.span.had_room &= pace.has_value();
-    if (pace) pace_ = std::min(*pace, pace_.value_or(*pace));
+    if (!pace || *pace > pace_.value_or(*pace)) continue;
+    pace_ = pace;
+    ceiling_ = {std::max(held, kFloor)};
   }
-  if (!pace_) return ease_off();
-  ceiling_ = {std::max(held_.bytes_per_second(), kFloor)};
-  return pace_;
+  return pace_ ? pace_ : ease_off();
 }
 
 // The figures for the others' links have risen without bound meanwhile, and writers would overrun them. So
@@ -55,7 +58,7 @@ void Room::measure_overload(Instant now, const Round& round) {
 }
 
 void Room::end_span(Instant now, Record& record, const Backlog& backlog) const {
-  const auto [began, earlier, had_room] = std::exchange(record.span, {now, backlog});
+  const auto [began, earlier, had_room, was_free] = std::exchange(record.span, {now, backlog});
   const double grown = rise(earlier.sent, backlog.sent);
   double gain = 0;
   if (backlog.basis == earlier.basis) {
@@ -64,7 +67,11 @@ void Room::end_span(Instant now, Record& record, const Backlog& backlog) const {
     record.intake = std::min(taken / to_seconds(now - began), static_cast<double>(backlog.speed));
     record.capacity = std::max(record.capacity, record.intake);
   }
-  if (gain > kLeastGain * grown) {
+  const bool has_gained = gain > kLeastGain * grown;
+  if (was_free) record.load = grown / to_seconds(now - began);
+  if (record.lost_spans < kSpansOutrun && record.intake > 0)
+    record.lost_spans = std::max(record.lost_spans + (has_gained ? -1 : 1), 0);
+  if (has_gained) {
     if (backlog.owed < record.tries.least_owed) record.tries = {backlog.owed};
   } else if (had_room) {
     // The first rest is none, since a span may go on starting a transfer.
@@ -73,9 +80,16 @@ void Room::end_span(Instant now, Record& record, const Backlog& backlog) const {
   }
 }
 
-std::optional<double> Room::pace_for(Instant now, const Record& record, const Laggard& laggard) const {
-  if (!is_overload() || held_.seconds() <= 0 || now < record.tries.rests_until) return std::nullopt;
-  const double held = held_.bytes_per_second(), common_capacity = held / kHeldShare;
+double Room::load_on(NodeId node, const Record& record) const {
+  const bool is_outrun = node < kVoters && record.lost_spans == kSpansOutrun;
+  // The room itself holds writers back, which makes an overload of any load.
+  if (is_outrun) return record.load;
+  return is_overload() && held_.seconds() > 0 ? held_.bytes_per_second() : 0;
+}
+
+std::optional<double> Room::pace_for(double held, const Record& record, const Laggard& laggard) {
+  if (held <= 0) return std::nullopt;
+  const double common_capacity = held / kHeldShare;
   const double cost = 1 + need(laggard.backlog);
   if (record.intake >= (cost + kLeastGain) * held ||
       is_outlier(laggard.node, record.capacity, common_capacity))

@@ -9,7 +9,8 @@
 
 namespace tidecast::flow {
 
-// The room that writers leave, during an overload, for a follower that could not catch up otherwise.
+// The room that writers leave, during an overload, for a follower that could not catch up otherwise. A voter
+// that keeps losing ground gets it under any load, since the cluster lacks its vote meanwhile.
 //
 // Behind a full link, a live frame that its ring cannot keep must cross that link again. So to be done before
 // the ring is full, it needs to gain `owed / (owed + keeps)` bytes for each that is written. Elsewhere its
@@ -35,12 +36,14 @@ class Room {
   std::optional<double> end_round(Instant now, const Round& round);
   // The pace has held writers back for a span.
   bool is_overload() const { return overload_ > span_; }
+  bool is_made() const { return pace_.has_value(); }
 
  private:
   struct Span {
     Instant began;
     Backlog backlog;       // At that time.
     bool had_room = true;  // In every round since.
+    bool was_free = true;  // No follower had room in any.
   };
   // They outlast a silence, so that a follower which is lossy by turns does not start afresh each time.
   struct Tries {
@@ -52,6 +55,8 @@ class Room {
     Instant heard = Instant::min();
     Span span;
     double intake = 0, capacity = 0;  // Bytes a second, in its last span and in its best.
+    double load = 0;                  // What was written in a second, in its last span with no room.
+    int lost_spans = 0;               // Less those in which it gained, until there are kSpansOutrun.
     Tries tries;
   };
   // On the pace, once room has ended.
@@ -62,7 +67,9 @@ class Room {
   std::optional<double> ease_off();
   void measure_overload(Instant now, const Round& round);
   void end_span(Instant now, Record& record, const Backlog& backlog) const;
-  std::optional<double> pace_for(Instant now, const Record& record, const Laggard& laggard) const;
+  // What writers would write without room, if that follower is due any. Otherwise zero.
+  double load_on(NodeId node, const Record& record) const;
+  static std::optional<double> pace_for(double held, const Record& record, const Laggard& laggard);
 
   const Duration span_, memory_;
   std::map<NodeId, Record> records_;

@@ -21,7 +21,7 @@ class OneLaggard : public testing::Test {
       const double written = std::min(pace.value_or(kBoundless) / 1000, kHeld);
       total += written;
       if (backlog.owed > 0) advance(written, intake * kCommon);
-      const Laggard laggard{kVoters, backlog};
+      const Laggard laggard{node, backlog};
       pace = room.end_round(now, {is_overload, static_cast<std::uint64_t>(written),
                                   std::span(&laggard, backlog.owed > 0 && !is_silent ? 1 : 0)});
     }
@@ -46,6 +46,7 @@ class OneLaggard : public testing::Test {
   Room room{kTiming};
   std::optional<double> pace;
   Backlog backlog{.owed = 10'000'000};
+  NodeId node = kVoters;
   bool is_overload = true, is_silent = false;
 };
 
@@ -56,6 +57,42 @@ TEST_F(OneLaggard, GetsNoRoomIfItIsAnOutlier) { EXPECT_DOUBLE_EQ(run(5s, 0.49), 
 TEST_F(OneLaggard, GetsNoRoomWithoutAnOverload) {
   is_overload = false;
   EXPECT_DOUBLE_EQ(run(5s, 0.8), 1);
+}
+
+class LaggingVoter : public OneLaggard {
+ protected:
+  LaggingVoter() {
+    node = 3;
+    is_overload = false;
+  }
+};
+
+TEST_F(LaggingVoter, GetsNoRoomWhileItGainsByItself) { EXPECT_DOUBLE_EQ(run(5s, 1), 1); }
+
+TEST_F(LaggingVoter, GetsNoRoomIfItIsAnOutlier) { EXPECT_DOUBLE_EQ(run(5s, 0.24), 1); }
+
+TEST_F(LaggingVoter, GetsNoRoomForAShortStall) {
+  run(100ms, 1);
+  EXPECT_DOUBLE_EQ(run(200ms, 0.3), 1);
+  EXPECT_DOUBLE_EQ(run(1s, 1), 1);
+}
+
+TEST_F(LaggingVoter, GetsRoomWithoutAnOverloadOnceItKeepsLosingGround) {
+  EXPECT_DOUBLE_EQ(run(250ms, 0.75), 1);
+  EXPECT_FALSE(room.is_made());
+  run(100ms, 0.75);
+  EXPECT_TRUE(room.is_made());
+  EXPECT_NEAR(run(3s, 0.75) * kHeld, kLeastShare * 0.75 * kCommon, 10);
+  run(1300ms, 0.75);
+  EXPECT_LE(backlog.owed, 0);
+  EXPECT_FALSE(room.is_made());
+  EXPECT_DOUBLE_EQ(run(10ms, 0.75), 1);
+}
+
+TEST_F(LaggingVoter, GetsRoomEverMoreSeldomWhileThatIsOfNoUse) {
+  run(400ms, 0.75);
+  EXPECT_GT(run(5s, 0), 0.97);
+  EXPECT_GT(run(5s, 0), 0.99);
 }
 
 TEST_F(OneLaggard, GetsAThirdOfItsCapacityUntilItHasCaughtUp) {

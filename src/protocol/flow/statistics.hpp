@@ -30,6 +30,7 @@ struct Statistics {
   Wait waiting = Wait::none;
   std::uint64_t pace = 0;  // In bytes of log a second, if there is one.
   Duration gap{};
+  bool makes_room = false;  // Writers are held back so that a node can catch up.
 };
 
 }  // namespace tidecast::flow

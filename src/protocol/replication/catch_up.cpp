@@ -24,13 +24,14 @@ void CatchUp::enter(State next) {
     snapshot_donor_ = {};
     context_.log.on_table_loaded();
   }
+  const bool keeps_frames = next == State::loading || (next == State::whole && load_ && !is_borrowing());
   if (!is_loading() && load_) {
     host().cancel_fetch(Transfer::snapshot);
     load_.reset();
   }
   if (next == State::whole) tail_ring_.reset();
   if (last == State::whole || next == State::saving) return;
-  on_log_changed(next == State::loading || (next == State::whole && !context_.settings.is_voter()));
+  on_log_changed(keeps_frames);
 }
 
 void CatchUp::want_snapshot(table::Condition condition) {
@@ -71,7 +72,12 @@ void CatchUp::request_snapshot(Instant now, Position least) {
 
   load_ = std::make_unique<Load>();
   load_->began = load_->progressed = now;
-  if (is_voter && !tail_ring_) tail_ring_ = std::make_unique<log::Ring>(context_.log.ring_size());
+  load_->is_saved = is_voter;
+  if (is_voter && !tail_ring_) {
+    tail_ring_ =
+        std::make_unique<log::Ring>(context_.log.ring_size(), context_.log.ring().capacity() / kTailsInARing);
+    tail_ring_->populate({}, {});
+  }
   log::Ring& ring = is_voter ? *tail_ring_ : context_.log.ring();
   // Like a plain replica's, it is written to no disk and holds no seat.
   load_->tail.emplace(kVoters, Incarnation{}, host(), context_.table, ring, log::Recovered{});
@@ -191,8 +197,14 @@ bool CatchUp::conclude(Instant now) {
       return true;
     }
     cover<"catch-up: a borrowed table goes with the voter's own log">();
+  } else if (context_.settings.is_voter() && !load_->is_saved) {
+    if (!log.leads_to(end)) {
+      give_up(now, "it is not of this voter's log");
+      return true;
+    }
+    log.restart_paused_at(end);
   } else {
-    if (context_.settings.is_voter() && !host().sync_snapshot()) {
+    if (load_->is_saved && !host().sync_snapshot()) {
       // One that holds fewer writes may fit.
       if (!host().can_save_snapshot() && now - load_->progressed > context_.timers().transfer_idle)
         give_up(now, "this node's disk does not take it");
@@ -204,12 +216,13 @@ bool CatchUp::conclude(Instant now) {
     }
     log.restart_at(end);
   }
+  if (context_.settings.is_voter() && !is_borrowing()) log.take_frames_of(*load_->tail);
   finish(now);
   return true;
 }
 
 bool CatchUp::step(Instant now, bool is_matched) {
-  const bool has_room = !context_.settings.is_voter() || host().can_save_snapshot();
+  const bool has_room = !load_->is_saved || host().can_save_snapshot();
   const bool is_owed = load_->splicer->owed() > 0;
   if (has_room && !is_owed && is_matched) return take_block(now);
   if (has_room && is_owed && replay_records(now)) {
@@ -279,11 +292,26 @@ bool CatchUp::replay_records(Instant now) {
   try {
     load_->splicer->replay(records);
     tail.skip(start + records.size());
+    load_->replayed_bytes += records.size();
+    if (load_->is_saved && load_->replayed_bytes > context_.table.used() + tail.ring_size()) stop_saving();
   } catch (const Error& error) {
     context_.counters.snapshots_refused++;
     give_up(load_->progressed, error.what());
   }
   return true;
+}
+
+// The saved copy holds every record that is replayed, so nothing bounds it while the log outruns the
+// transfer. A checkpoint of the loaded table takes only as long as the disk needs.
+void CatchUp::stop_saving() {
+  if (is_borrowing() || !context_.log.leads_to(*load_->splicer->point())) return;
+  cover<"catch-up: a voter stops saving a snapshot that the log outruns">();
+  context_.note(
+      Host::Level::info,
+      "the log grows faster than the snapshot arrives, so this voter will save its table once that is whole");
+  load_->is_saved = false;
+  load_->splicer->stop_copying();
+  host().stop_saving_snapshot();
 }
 
 void CatchUp::finish(Instant now) {

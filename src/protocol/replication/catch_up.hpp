@@ -23,6 +23,9 @@ class CatchUp {
     saving,     // The table is loaded, and a voter's copy of the snapshot is not yet synced.
   };
 
+  // A voter's tail keeps that part of what its own ring does, which is as much as a plain replica keeps.
+  static constexpr std::size_t kTailsInARing = 4;
+
   explicit CatchUp(Context& context) : context_(context), log_fetch_(context) {}
 
   State state() const { return state_; }
@@ -84,7 +87,8 @@ class CatchUp {
     std::optional<Log> tail;
     std::optional<snapshot::Splicer> splicer;
     Instant began, progressed;
-    std::uint64_t bytes = 0;
+    std::uint64_t bytes = 0, replayed_bytes = 0;
+    bool is_saved = false;  // So far, on a voter.
     Supply supply;
     Supply::Span span;  // The last that has ended.
     std::optional<Epoch> borrowed_in;
@@ -100,6 +104,7 @@ class CatchUp {
   bool step(Instant now, bool is_matched);
   bool take_block(Instant now);
   bool replay_records(Instant now);
+  void stop_saving();
   // For a loaded snapshot. False while it waits for the disk.
   bool conclude(Instant now);
   void finish(Instant now);

@@ -57,6 +57,8 @@ class Host {
   virtual bool can_save_snapshot() = 0;
   virtual void save_snapshot(Bytes bytes) = 0;
   virtual bool sync_snapshot() = 0;
+  // The fetch goes on, and none of those three is called again for it.
+  virtual void stop_saving_snapshot() = 0;
 
   // At the end of each turn in which the table holds the state at `applied`, and the ring the log from there
   // to `end`.

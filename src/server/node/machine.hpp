@@ -108,6 +108,7 @@ class Machine final : public replication::Host {
   bool can_save_snapshot() override { return saver_->has_room(); }
   void save_snapshot(Bytes bytes) override { saver_->append(bytes); }
   bool sync_snapshot() override;
+  void stop_saving_snapshot() override { saver_->cancel(); }
   void show_table(const log::Point& applied, Position end, snapshot::Agreement agreement) override;
   void hide_table() override { feed_.abort(); }
   void show_log(const LogStatus& status) override;

@@ -8,6 +8,7 @@
 #include "groups/groups.hpp"
 #include "node/control_group.hpp"
 #include "replication/capacity.hpp"
+#include "replication/catch_up.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::node {
@@ -56,8 +57,9 @@ std::uint64_t memory_needed(const config::Config& config) {
   const std::uint64_t repairs = config.node < kVoters
                                     ? replication::voters_ring_size(config.retransmit_buffer)
                                     : config.retransmit_buffer;
-  return table + piece + table::Table::private_bytes(config.table_size()) +
-         std::max(repairs, history_bytes(config)) + kProgram;
+  const std::uint64_t ring = std::max(repairs, history_bytes(config));
+  const std::uint64_t tail = config.node < kVoters ? ring / replication::CatchUp::kTailsInARing : 0;
+  return table + piece + table::Table::private_bytes(config.table_size()) + ring + tail + kProgram;
 }
 
 // docs/guide/deploy.md#disk-space

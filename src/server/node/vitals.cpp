@@ -72,6 +72,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
 resp::Fields describe(const flow::Statistics& flow) {
   resp::Fields fields{{"writes_wait_for", std::string(flow::name(flow.waiting))},
                       {"pace_bytes_per_second", flow.pace},
+                      {"making_room", static_cast<std::uint64_t>(flow.makes_room)},
                       {"frame_gap_us", static_cast<std::uint64_t>(flow.gap / 1us)},
                       {"flow_reports", flow.reports}};
   for (std::size_t wait = 1; wait < flow.waited.size(); wait++) {

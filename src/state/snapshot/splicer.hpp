@@ -25,6 +25,7 @@ class Splicer {  // NOLINT(clang-analyzer-optin.performance.Padding): its parts 
   std::uint64_t owed() const { return owed_; }
   // Whole records, no more than are owed or than fit in a block.
   void replay(Bytes records);
+  void stop_copying() { copy_ = {}; }
   // Whether it has threads to share many records among.
   bool has_help() const { return loader_.has_help(); }
 
