@@ -10,17 +10,17 @@ import pytest
 from harness import eventually, tidecast
 from resp_client import int64
 from test_archive import Archiver, changes
-from test_bulk import MARKER, on, refusal, spawn, whole  # noqa: F401 (fixture)
+from test_bulk import MARKER, on, refusal, restore_all, spawn, whole  # noqa: F401 (fixture)
 from test_layout_tools import ACCOUNT, declare, put_account, values
 
 MILLISECOND = 1799612830474000
 
 
 def test_a_small_import_is_one_write_whatever_its_records_hold(lab, tmp_path):
-    names, file = [f"limit{n}" for n in range(40)], tmp_path / "book.csv"
-    declare(lab, "wide:? " + " ".join(f"{name} INT" for name in names), "padded:? note TEXT 2000",
+    fields, file = [f"limit{n}" for n in range(40)], tmp_path / "book.csv"
+    declare(lab, "wide:? " + " ".join(f"{name} INT" for name in fields), "padded:? note TEXT 2000",
             "huge:? note TEXT 200000")
-    for book in (",".join(["key", *names]) + "\n" + "".join(f"wide:{n}{',7' * 40}\n" for n in range(127)),
+    for book in (",".join(["key", *fields]) + "\n" + "".join(f"wide:{n}{',7' * 40}\n" for n in range(127)),
                  "key,note\n" + "".join(f"padded:{n},x\n" for n in range(127))):
         file.write_text(book)
         for source in (whole(file), ("-", "--rows", 127), ("-", "--bytes", len(book))):
@@ -41,6 +41,53 @@ def test_the_last_of_joined_exports_needs_no_row_to_bring_its_layout(start_lab):
     joined = "".join(on(source, "export", "-", "--prefix", prefix).stdout for prefix in ("limit:", "halt:"))
     on(copy, "import", "-", "--rows", 1, input=joined)
     assert sorted(on(copy, "layout", "show").stdout.splitlines()) == ["halt:? INT", "limit:? INT"]
+
+
+@pytest.mark.parametrize("pattern", ["halt:?", "halt:desk"])
+def test_an_export_whose_later_layout_has_keys_fails_its_check_and_changes_nothing(lab, tmp_path, pattern):
+    manifest = {"version": 4, "rows": 1, "layouts": [ACCOUNT, f"{pattern} INT"]}
+    (file := tmp_path / "book.jsonl").write_text(json.dumps({"export": manifest, "key": "k", "value": "v"}) + "\n")
+    client = lab.client()
+    client.pipeline(("PUT", f"other:{n}", "v") for n in range(10_000))
+    client.call("PUT", "halt:desk", "no")
+    for source in ((file, "--check"), (file,), ("-",)):
+        assert '"halt:desk" exist already' in refusal(lab, "import", *source, input=file.read_text())
+    assert on(lab, "layout", "show").stdout == ""
+    client.call("REMOVE", "halt:desk")
+    assert "1 rows can be imported" in on(lab, "import", file, "--check").stdout
+    assert "Imported 1 rows" in on(lab, "import", file).stdout
+
+
+@pytest.mark.parametrize("name", ["book.csv", "book.jsonl"])
+def test_a_record_that_lacks_a_required_field_is_named_and_the_advice_keeps_it(lab, tmp_path, name):
+    declare(lab, "account:? limit INT", ACCOUNT)
+    lab.converge(put_account(lab, "account:7", limit=1000))
+    on(lab, "export", file := tmp_path / name)
+    lab.client().call("REMOVE", "account:7")
+    on(lab, "layout", "drop", "account:?")
+    declare(lab, ACCOUNT)
+    for flags in ([], ["--rows", 1]):
+        said = refusal(lab, "import", file, *flags)
+        assert "lacks the field state" in said and "drop it" in said and "damaged" not in said
+    on(lab, "layout", "drop", "account:?")
+    on(lab, "import", file)
+    assert values(lab, "account:7") == [int64(1000)]
+
+
+def test_an_import_that_stopped_at_a_pending_layout_finishes_it(lab, tmp_path):
+    """A restore to the import's first write leaves what a crash of the primary there does."""
+    manifest, file = {"version": 4, "rows": 1, "layouts": ["limit:? INT"]}, tmp_path / "book.jsonl"
+    file.write_text(json.dumps({"export": manifest, "key": "limit:7", "value_int64": 1000}) + "\n")
+    with Archiver(lab, archive := tmp_path / "archive") as archiver:
+        archiver.reach(lab.converge(lab.client().call("PUT", "first", 1))[0])
+        on(lab, "backup", tmp_path / "backup")
+        on(lab, "import", file)
+        archiver.reach(lab.client().call("PUT", "last", 1))
+    pending = changes("--log", archive, "--from", 1, "--key", "tidecast:layouts")[0]["seq"]
+    restore_all(lab, tmp_path / "backup", "--log", archive, "--until", pending)
+    eventually(lambda: "pending" in on(lab, "layout", "show", check=False).stdout)
+    assert "Imported 1 rows" in on(lab, "import", file).stdout
+    assert values(lab, "limit:7") == [int64(1000)] and on(lab, "layout", "show").stdout == "limit:? INT\n"
 
 
 def test_a_pipe_of_long_numbers_is_loaded_whole_or_not_at_all(lab):

@@ -321,7 +321,7 @@ class CsvParser : public RowParser {
     if (filled > std::ranges::count_if(columns, has) + (has_number ? 1 : 0)) fail_stray(cells, columns);
     // Empty cells are empty text, but the record ends before those of added fields at its end.
     std::size_t count = columns.size();
-    while (count > layout.required && !has(columns[count - 1])) --count;
+    while (count > 0 && !has(columns[count - 1]) && count > maker().least_fields(layout)) --count;
     for (std::size_t at = has_number ? 1 : 0; at < count; ++at) {
       const layouts::Field& field = layout.fields()[at];
       if (!columns[at].index) continue;

@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "base/say.hpp"
 #include "bulk/marker.hpp"
+#include "bulk/new_layouts.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
 #include "bulk/row_source.hpp"
@@ -195,7 +196,7 @@ class Importer {
            bad.what(), marker_.loaded.rows);
     }
     settle(0);  // No write is sure to be applied until it is answered, whatever follows it.
-    declare_layouts();
+    layouts_.declare(rows.declared());
     mark_done();
     submit();
     settle(0);
@@ -267,7 +268,7 @@ class Importer {
     for (; source.row(); source.advance()) {
       if (reader_.is_in_doubt()) source.check_whole();
       const Row& row = *source.row();
-      declare_layouts();
+      layouts_.declare(source.declared());
       bytes += row.key.size() + row.value.size();
       if (row.layout) {
         fields += put_fields(row);
@@ -295,17 +296,6 @@ class Importer {
     }
     write_.put_fields(row.key, fields_);
     return fields_.size();
-  }
-
-  // Those of the rows so far. Only exports that were joined have any after their first line.
-  void declare_layouts() {
-    for (; declared_ < reader_.declared().size(); ++declared_) try {
-        client::Cluster cluster(nodes_);
-        send_layout(cluster, reader_.declared()[declared_].words());
-      } catch (const client::Rejected& refusal) {
-        fail("{} needs the layout {:?}, which the primary refused: {}", reader_.lines().name(),
-             declaration_of(reader_.declared()[declared_]), refusal.what());
-      }
   }
 
   void pace(std::size_t rows) {
@@ -349,7 +339,7 @@ class Importer {
   Client client_ = client_for(nodes_, options_.access, name_of(0), kTimeout);
   Write write_;
   std::vector<NamedValue> fields_;
-  std::size_t declared_ = 0;  // Of the reader's layouts.
+  NewLayouts layouts_{nodes_, reader_};
   Instant due_;
 };
 
@@ -373,6 +363,13 @@ void import_rows(RowReader& reader, const ImportOptions& options,
   } catch (const Unavailable& error) {
     fail("{}. Run this again to resume", error.what());
   }
+}
+
+void check_layouts(const RowReader& reader, const ImportOptions& options) {
+  if (reader.declared().empty()) return;
+  if (!NewLayouts(find_cluster(options.servers, options.access, kTimeout), reader).check(reader.declared()))
+    say("warning: while an import is unfinished, nothing shows whether this one's layouts have keys "
+        "already.\n");
 }
 
 std::uint64_t check_rows(RowReader& reader, const std::function<void(const BadRow&)>& report) {

@@ -41,5 +41,7 @@ void import_rows(RowReader& reader, const ImportOptions& options,
 
 // Returns the number of rows. Reports the first 20 bad rows, and throws if there was any.
 std::uint64_t check_rows(RowReader& reader, const std::function<void(const BadRow&)>& report);
+// After that. Throws if the cluster would refuse a layout that the input declares.
+void check_layouts(const RowReader& reader, const ImportOptions& options);
 
 }  // namespace tidecast::bulk

@@ -7,10 +7,16 @@ namespace tidecast::bulk {
 
 void RowMaker::declare(std::string_view line) {
   const Layout layout = parse_declaration(line);
+  first_fields_.try_emplace(layout.pattern().text(), layout.fields().size());
   // The rows need only fit, so a longer layout will do even if all its records have more fields.
   const Layout* const same = layouts_.of_pattern(layout.pattern().text());
   if (same && same->is_active && layout.is_start_of(*same)) return;
   if (add_declaration(layouts_, layout)) declared_.push_back(layout);
+}
+
+std::size_t RowMaker::least_fields(const Layout& layout) const {
+  const auto first = first_fields_.find(layout.pattern().text());
+  return first == first_fields_.end() ? layout.required : std::min(first->second, layout.required);
 }
 
 std::string RowMaker::lacks_layout(std::string_view subject) const {
@@ -63,6 +69,15 @@ void RowMaker::add(const layouts::Field& field, std::int64_t number) {
 }
 
 Row RowMaker::with_fields() {
+  if (count_ < layout().required && count_ >= least_fields(layout())) {
+    fail(
+        "{} lacks the field {}, which the export's layout allows and this cluster's does not. If that layout "
+        "has "
+        "no keys here, drop it, so that the import declares its own. Otherwise give each such record the "
+        "field, "
+        "and add --rows",
+        excerpt(key_), layout().fields()[count_].name);
+  }
   given_.clear();
   for (const auto& [field, value] : std::span(values_).first(count_))
     given_.push_back({field->name, binary::Word(value)});

@@ -1,6 +1,8 @@
 // What a row of either format may put under its key: raw bytes if the key has no layout, and else fields.
 #pragma once
 
+#include <map>
+
 #include "bulk/declarations.hpp"
 #include "layouts/record.hpp"
 
@@ -23,6 +25,8 @@ class RowMaker {
   void declare(std::string_view line);
   // What the input has declared so far, beyond the layouts that were known.
   const std::vector<Layout>& declared() const { return declared_; }
+  // The fields that the input's own records of that layout must have. The cluster's may require more.
+  std::size_t least_fields(const Layout& layout) const;
   // Why `subject` has no layout, and what to do.
   std::string lacks_layout(std::string_view subject) const;
 
@@ -55,6 +59,7 @@ class RowMaker {
   bool has_asked_;
   Layouts layouts_;
   std::vector<Layout> declared_;
+  std::map<std::string, std::size_t> first_fields_;  // Of each pattern that the input has declared.
   std::string_view key_;
   const Layout* layout_ = nullptr;
   std::vector<std::pair<const layouts::Field*, std::string>> values_;  // The first `count_` are this row's.

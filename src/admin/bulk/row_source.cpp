@@ -32,6 +32,7 @@ RowSource::RowSource(RowReader& reader) : reader_(reader) {
   }
   ahead.require_stated_length();
   least_rows_ = whole_->rows;
+  declared_ = ahead.declared();
 }
 
 void RowSource::advance() {

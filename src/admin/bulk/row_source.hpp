@@ -18,6 +18,10 @@ class RowSource {
   // Throws as RowReader::next().
   void advance();
 
+  // Those that the cluster lacks: all of a file's, and a pipe's as far as it has been read.
+  std::span<const Layout> declared() const {
+    return reader_.lines().is_file() ? declared_ : reader_.declared();
+  }
   // Those that the input has at least.
   std::uint64_t least_rows() const { return least_rows_; }
   // False if the input cannot have just so many.
@@ -32,7 +36,8 @@ class RowSource {
   RowReader& reader_;
   std::optional<Row> row_;
   std::uint64_t least_rows_ = 0;
-  Tally read_;  // From a pipe.
+  std::vector<Layout> declared_;  // By a file.
+  Tally read_;                    // From a pipe.
   std::optional<Tally> whole_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> held_{nullptr, std::fclose};
   std::uint64_t held_rows_ = 0;

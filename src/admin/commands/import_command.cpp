@@ -83,7 +83,9 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     bulk::RowReader reader(std::move(lines), reading);
     if (*check) {
       const auto report = [](const bulk::BadRow& row) { say("{}\n", row.what()); };
-      answer("{} rows can be imported.\n", bulk::check_rows(reader, report));
+      const std::uint64_t count = bulk::check_rows(reader, report);
+      if (*server) bulk::check_layouts(reader, options);
+      answer("{} rows can be imported.\n", count);
       return report_duplicates(reader);
     }
     try {
