@@ -144,7 +144,8 @@ def test_rows_that_were_imported_are_put_again_only_on_request(lab, tmp_path):
     assert "Imported 300 rows" in on(lab, "import", "-", "--rows", 300, input=other.read_text()).stdout
     assert [value_of(lab, key) for key in ("account:0", "account:299")] == [b"w0", b"w299"]
     on(lab, *PIPED, input="".join(ROWS))
-    for again in (on(lab, "import", *whole(file), check=False), on(lab, "import", "-", "--rows", 300, **piped),
+    for again in (on(lab, "import", *whole(file), check=False),
+                  on(lab, "import", "-", "--rows", 300, **piped),
                   on(lab, "import", "-", "--bytes", file.stat().st_size, **piped)):
         assert (again.returncode, again.stdout) == (3, "") and again.stderr.endswith("give --restart\n")
     assert value_of(lab, "account:1") == b"w1"

@@ -26,8 +26,8 @@ def test_a_small_import_is_one_write_whatever_its_records_hold(lab, tmp_path):
         for source in (whole(file), ("-", "--rows", 127), ("-", "--bytes", len(book))):
             first = lab.client().call("PUT", "before", 1)
             on(lab, "import", *source, "--restart", input=book)
-            writes = changes("--server", lab.address(5), "--from", first, "--prefix=wide:", "--prefix=padded:")
-            assert len(writes) == 1
+            prefixes = ("--prefix=wide:", "--prefix=padded:")
+            assert len(changes("--server", lab.address(5), "--from", first, *prefixes)) == 1
     file.write_text("key,note\n" + "".join(f"huge:{n},x\n" for n in range(20)))
     assert "--rate" in refusal(lab, "import", *whole(file))
     assert values(lab, "huge:0") == [None]
@@ -46,7 +46,8 @@ def test_the_last_of_joined_exports_needs_no_row_to_bring_its_layout(start_lab):
 @pytest.mark.parametrize("pattern", ["halt:?", "halt:desk"])
 def test_an_export_whose_later_layout_has_keys_fails_its_check_and_changes_nothing(lab, tmp_path, pattern):
     manifest = {"version": 4, "rows": 1, "layouts": [ACCOUNT, f"{pattern} INT"]}
-    (file := tmp_path / "book.jsonl").write_text(json.dumps({"export": manifest, "key": "k", "value": "v"}) + "\n")
+    file = tmp_path / "book.jsonl"
+    file.write_text(json.dumps({"export": manifest, "key": "k", "value": "v"}) + "\n")
     client = lab.client()
     client.pipeline(("PUT", f"other:{n}", "v") for n in range(10_000))
     client.call("PUT", "halt:desk", "no")

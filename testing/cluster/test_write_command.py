@@ -124,7 +124,8 @@ def test_a_read_believes_no_primary_that_was_replaced(start_lab):
     others = [lab.client(node) for node in range(5) if node != old]
     servers = ",".join(lab.address(node) for node in sorted(range(5), key=lambda node: node != old))
     lab.run("partition", old)
-    eventually(lambda: [node.call("PUT", "halt", "yes") for node in others if node.info()["role"] == "primary"])
+    eventually(lambda: [node.call("PUT", "halt", "yes") for node in others
+                        if node.info()["role"] == "primary"])
     assert tidecast("read", "--server", servers, "halt").stdout == '"halt" "yes"\n'
 
 
