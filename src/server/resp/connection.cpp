@@ -31,8 +31,12 @@ Wait Connection::advance() {
   if (!awaits_client()) awaited_since_ = context_.now;
   context_.work_before_turn = context_.work();
   Wait wait = Wait::nothing;
+  const std::uint64_t submitted = session_.submitted();
   if (phase_ == Phase::open && !socket_.broken()) wait = serve();
   context_.submitter.flush();
+  last_submitted_ = session_.submitted() - submitted;
+  is_in_long_pipeline_ =
+      last_submitted_ > WriteBatch::kBatchBytes || (is_in_long_pipeline_ && wait != Wait::input);
   if (!socket_.broken() && send() && wait == Wait::output) wait = Wait::turn;
   if (phase_ != Phase::open || socket_.broken()) wait = leave();
   wait_ = wait;

@@ -19,6 +19,13 @@ class Connection {
 
   // Does one turn's work, and says what the next must wait for. Harmless to call early.
   Wait advance();
+  // The weight() of the batches that the last turn submitted.
+  std::size_t last_submitted() const { return last_submitted_; }
+  // It keeps many writes under way, so none of them is in a hurry.
+  bool writes_in_bulk() {
+    constexpr std::size_t kFew = 16;
+    return is_in_long_pipeline_ || session_.replies().awaited() > kFew;
+  }
   // Takes no more requests, and closes once those taken are answered.
   void wind_down();
   // Closes at once. advance() still has to be called until it returns Wait::removal.
@@ -91,6 +98,8 @@ class Connection {
   Instant phase_began_;
   Instant awaited_since_;        // When the node began to wait for its client.
   std::size_t undelivered_ = 0;  // At the last look.
+  std::size_t last_submitted_ = 0;
+  bool is_in_long_pipeline_ = false;  // From a turn of many writes, until a short one has used up its input.
   bool is_remote_ = false;
   Session session_;
 };

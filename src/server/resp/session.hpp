@@ -60,6 +60,8 @@ class Session {
   bool renew_role();
 
   bool has_backlog(std::size_t batch_bytes) { return writer_.has_backlog(batch_bytes); }
+  // The weight() of all its batches so far.
+  std::uint64_t submitted() const { return writer_.submitted; }
   Replies& replies() { return replies_; }
   bool is_partner() const { return role_ == Role::partner; }
   bool authenticated() const { return role_ != Role::none; }

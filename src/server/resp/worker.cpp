@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kStayAwake = 5ms;
 constexpr Duration kRetry = 20us;
 constexpr std::size_t kRetriesPerTurn = 32;  // So that thousands of parked reads do not lengthen every turn.
+// A turn takes in at most half as many batches from bulk writers as it hands answers out, so those do not
+// pile up before a lone write's. A connection that submits nothing counts as one small batch.
+constexpr std::size_t kLeastWeight = WriteBatch::kBatchBytes / 2, kBulkPerTurn = 16 * kLeastWeight;
 constexpr Duration kLater = 10ms;
 constexpr std::size_t kLaterPerTurn = 256;
 constexpr Duration kHousekeeping = 500ms;
@@ -73,7 +76,7 @@ void Worker::run(const std::stop_token& stop) {
 // Collects socket events, sleeping for them if there is nothing else to do.
 void Worker::rest(const std::stop_token& stop) {
   const Idle idle = context_.services.config.idle;
-  const bool busy = !ready_.empty() || context_.submitter.has_answers() ||
+  const bool busy = !ready_.empty() || !ready_in_bulk_.empty() || context_.submitter.has_answers() ||
                     context_.grants.has_room_for_next() || is_serving_consumers() ||
                     (!for_channel_.empty() && context_.has_room_to_write());
   if (busy || (idle != Idle::sleep && context_.now - last_traffic_ < kStayAwake)) {
@@ -100,7 +103,7 @@ void Worker::poll(Duration most) {
     auto* connection = static_cast<Connection*>(events[i].data.ptr);
     if (!connection) continue;
     connection->on_events(events[i].events);
-    move(*connection, ready_);
+    make_ready(*connection);
   }
 }
 
@@ -113,9 +116,9 @@ void Worker::turn() {
   context_.submitter.collect([&](Connection& connection, const WriteBatch& batch) {
     connection.deliver(batch);
     last_answer_ = context_.now;
-    move(connection, ready_);
+    make_ready(connection);
   });
-  context_.has_worked = !ready_.empty();
+  context_.has_worked = !ready_.empty() || !ready_in_bulk_.empty();
 
   share_memory();
   while (!for_channel_.empty() && context_.has_room_to_write()) advance(for_channel_.front());
@@ -125,7 +128,7 @@ void Worker::turn() {
   }
   if (context_.background_news && context_.background_news.exchange(false)) advance_some(for_background_);
   retry_some();
-  advance_some(ready_);
+  serve_ready();
   if (has_consumers() || is_serving_consumers()) serve_consumers();
 
   context_.publish_counts();
@@ -195,10 +198,31 @@ void Worker::move(Connection& connection, Connections& to) {
   connection.list = &to;
 }
 
+// A bulk writer keeps its place in the line, however many answers it gets meanwhile.
+void Worker::make_ready(Connection& connection) {
+  Connections& line = connection.writes_in_bulk() ? ready_in_bulk_ : ready_;
+  if (connection.list != &ready_in_bulk_ || &line == &ready_) move(connection, line);
+}
+
+void Worker::serve_ready() {
+  const std::size_t served = ready_.size();
+  advance_some(ready_);
+  // The others' work adds to the bulk writers' share, or a crowd of readers would leave them none.
+  std::uint64_t end = submitted_ + kBulkPerTurn;
+  if (!context_.submitter.has_answers()) end += served * kLeastWeight + ready_.size() * kBulkPerTurn;
+  for (std::size_t left = ready_in_bulk_.size(); left > 0 && submitted_ < end; --left) {
+    const std::uint64_t before = submitted_;
+    advance(ready_in_bulk_.front());
+    submitted_ = std::max(submitted_, before + kLeastWeight);
+  }
+}
+
 void Worker::advance(Connection& connection) {
-  switch (connection.advance()) {
+  const Wait wait = connection.advance();
+  submitted_ += connection.last_submitted();
+  switch (wait) {
     case Wait::nothing:
-    case Wait::turn: return move(connection, ready_);
+    case Wait::turn: return move(connection, connection.writes_in_bulk() ? ready_in_bulk_ : ready_);
     case Wait::input:
     case Wait::output:
     case Wait::memory:
@@ -221,14 +245,15 @@ void Worker::advance_some(Connections& connections, std::size_t most) {
 // Tries may be in vain again and again, so together they get no more than one connection's turn.
 void Worker::retry_some() {
   const std::uint64_t end = context_.work() + Context::kWorkPerTurn;
-  for (std::size_t left = std::min(for_progress_.size(), kRetriesPerTurn); left > 0 && context_.work() < end;
-       --left)
+  const std::uint64_t most_submitted = submitted_ + kBulkPerTurn;
+  for (std::size_t left = std::min(for_progress_.size(), kRetriesPerTurn);
+       left > 0 && context_.work() < end && submitted_ < most_submitted; --left)
     advance(for_progress_.front());
 }
 
 std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& wanted) {
   std::vector<Connection*> found;
-  for (Connections* list : {&ready_, &for_event_, &for_progress_, &for_later_, &for_channel_,
+  for (Connections* list : {&ready_, &ready_in_bulk_, &for_event_, &for_progress_, &for_later_, &for_channel_,
                             &for_background_, &for_changes_, &for_match_}) {
     for (Connection& connection : *list) {
       if (wanted(connection)) found.push_back(&connection);

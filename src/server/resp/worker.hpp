@@ -29,6 +29,8 @@ class Worker {
   void advance(Connection& connection);
   void advance_some(Connections& connections, std::size_t most = SIZE_MAX);
   void retry_some();
+  void serve_ready();
+  void make_ready(Connection& connection);
   void serve_consumers();
   void go_round(Rounds& rounds, Connections& connections);
   bool has_consumers() const { return !for_changes_.empty() || !for_match_.empty(); }
@@ -48,7 +50,8 @@ class Worker {
 
   // Each connection is in one list, by what it waits for.
   Connections ready_;
-  Connections for_event_;  // On its socket, an answer from the node, or its grant.
+  Connections ready_in_bulk_;  // Only a few of them go in each turn.
+  Connections for_event_;      // On its socket, an answer from the node, or its grant.
   Connections for_progress_;
   Connections for_later_;
   Connections for_channel_;
@@ -58,6 +61,8 @@ class Worker {
   Rounds rounds_;           // Of `for_changes_`.
   Rounds quiet_rounds_;     // Of `for_match_`, for the waits that run out, and for a node that goes stale.
   bool has_match_ = false;  // Since the last round began.
+
+  std::uint64_t submitted_ = 0;  // By all its connections, as batches' weight().
 
   Instant awake_since_;  // Before the last look at the sockets, or after it if it could sleep.
   Instant last_traffic_;

@@ -33,6 +33,35 @@ TEST_F(BusyTime, CountsWritesThatHadToWaitButNotTheWaiting) {
   EXPECT_LE(duty.turns(), rounds + 3);
 }
 
+using BulkWriters = ServerTest;
+
+// K2151. A batch is used again once its answer is handed out, so their number shows the longest line.
+TEST_F(BulkWriters, LeaveNoLongLineOfAnswersBeforeALoneWrite) {
+  constexpr std::size_t kClients = 24, kWrites = 60'000;
+  const auto bare = std::make_unique<BareNode>(node->table());
+  config.clients.threads = 1;
+  Fd listener = listen_on(Address::parse("127.0.0.1:0"));
+  const Address port = local_address(listener.get());
+  const Server bare_server(config, std::move(listener), *bare);
+  std::deque<TestClient> clients;
+  std::vector<std::jthread> senders;
+  const std::string writes = repeated("WRITE EXISTS k\n", kWrites);
+  while (clients.size() < kClients)
+    senders.emplace_back([&client = clients.emplace_back(port), &writes] { client.send(writes); });
+
+  std::set<const WriteBatch*> batches;
+  for (std::size_t taken = 0; taken < kClients * kWrites; std::this_thread::yield()) {
+    for (; bare->writes.submitted.front(); bare->writes.submitted.pop()) {
+      WriteBatch& batch = **bare->writes.submitted.front();
+      batches.insert(&batch);
+      taken += batch.count;
+      batch.outcomes.assign(batch.count, {.number = 1});
+      bare->answer(batch);
+    }
+  }
+  EXPECT_LT(batches.size(), WriteChannel::kBatches / 4);
+}
+
 using SlowSync = ServerTest;
 
 TEST_F(SlowSync, HoldsOnlyAConnectionThatUsesOnceToTheWindow) {
