@@ -118,6 +118,53 @@ TEST(Witness, AsksNobodyAboutAShortSilence) {
   EXPECT_TRUE(learns(Witness::kLeastSilence, 10s));
 }
 
+// One standby, and a count of the connections to it.
+class WitnessTest : public testing::Test {
+ protected:
+  WitnessTest() {
+    standby.override_with([this](const Reply&) -> std::optional<std::string> {
+      const std::string info = fmt::format("cluster_id:one\r\nprimary:127.0.0.1:2\r\nepoch:{}", epoch.load());
+      return fmt::format("${}\r\n{}", info.size(), info);
+    });
+    witness.watch(Address::parse("127.0.0.1:1"), 1, "one");
+  }
+
+  // The primary is silent for so long, unless a successor is found first.
+  bool finds_successor_in(Duration length) {
+    const Instant began = Clock::now();
+    for (Duration silence{};; silence = std::min(Clock::now() - began, length)) {
+      if (witness.successor(silence, servers)) return true;
+      if (silence == length) return false;
+      std::this_thread::sleep_for(std::min(witness.pause(silence), length - silence));
+    }
+  }
+
+  std::atomic<int> epoch = 1;
+  int connections = 0;
+  ScriptedNode standby{{}};
+  const std::vector<std::string> servers{standby.server()};
+  Witness witness{[this](const std::string& server, Duration) {
+    ++connections;
+    return Connection(server, {}, 60s);
+  }};
+};
+
+TEST_F(WitnessTest, APrimaryThatIsAlwaysSlowCostsNoMoreConnectionsAndItsSuccessorIsStillFound) {
+  for (int waits = 0; waits < 2; ++waits) ASSERT_FALSE(finds_successor_in(150ms));
+  const int before = connections;
+  for (int waits = 0; waits < 5; ++waits) ASSERT_FALSE(finds_successor_in(150ms));
+  EXPECT_EQ(connections, before);
+  epoch = 2;
+  EXPECT_TRUE(finds_successor_in(60s));
+}
+
+TEST_F(WitnessTest, OneLongSilenceCostsFewConnectionsAndDoesNotDelayTheNextQuestion) {
+  ASSERT_FALSE(finds_successor_in(800ms));
+  EXPECT_LE(connections, 6);
+  ASSERT_FALSE(finds_successor_in({}));
+  EXPECT_EQ(witness.pause({}), Witness::kLeastSilence);
+}
+
 TEST(Client, PollingLeavesASilentPrimary) {
   ScriptedNode frozen({":0", ScriptedNode::kSilence});
   ScriptedNode successor({":9"});

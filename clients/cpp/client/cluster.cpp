@@ -13,6 +13,9 @@ namespace {
 
 // Between tries, it pauses for an eighth of the search so far, within these bounds.
 constexpr Duration kLeastPause = 250us, kMostPause = 2ms;
+// Every client searches at once, and the nodes that answer may be busy with an election. So after an answer
+// it pauses for a sixteenth of the search, if that is longer, up to this.
+constexpr Duration kMostPauseAfterAnswer = 100ms;
 // A search that takes longer is no ordinary fail-over, so it asks the two sites in turn.
 constexpr Duration kLocalSearch = 250ms;
 
@@ -41,12 +44,14 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     const Duration timeout = redirected ? silence_ : search.timeout_for(server, deadline - asked);
     std::string trouble;
     bool is_live = true;
+    Duration least_pause{};
     primary.clear();
     try {
       Connection connection = open(server, timeout);
       if (ask(connection, primary, is_live)) return connection;
       if (is_live && asked > began + kLocalSearch) callees.add(std::move(connection));
       trouble = fmt::format("{} is not {}", server, is_live ? "primary" : "at a site that serves");
+      least_pause = std::min({(asked - began) / 16, kMostPauseAfterAnswer, deadline - Clock::now()});
       search.on_answer(server, primary, Clock::now() - asked >= timeout);
     } catch (const ConnectionLost& error) {
       trouble = error.what();
@@ -67,12 +72,13 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     }
     Interruptible::check();  // A try may fail with no wait.
     if (redirected || primary.empty() || primary == lost)
-      std::this_thread::sleep_for(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause));
+      std::this_thread::sleep_for(
+          std::max(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause), least_pause));
   }
 }
 
 Duration Cluster::on_silence(Duration silence) {
-  if (silence < Witness::kLeastSilence) return Witness::pause(silence);
+  if (!witness_.is_overdue(silence)) return witness_.pause(silence);
   std::vector<std::string> servers, voters;
   for (const Roster::Node& node : roster_->nodes()) {
     if (!node.is_ours() || (node.passed_over > 0 && node.cluster != witness_.cluster_id())) continue;
@@ -80,7 +86,7 @@ Duration Cluster::on_silence(Duration silence) {
     if (node.is_voter) voters.push_back(node.server);
   }
   const auto successor = witness_.successor(silence, servers, voters);
-  if (!successor) return Witness::pause(silence);
+  if (!successor) return witness_.pause(silence);
   successor_ = roster_->learn_voter(*successor, witness_.cluster_id());
   throw ConnectionLost(fmt::format("{} has become primary", successor_));
 }

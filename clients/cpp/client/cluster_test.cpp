@@ -182,6 +182,18 @@ TEST(Cluster, VotersAreAskedAboutASilentPrimaryBeforeReplicas) {
   EXPECT_EQ(first, &voter);
 }
 
+TEST(Cluster, ALongSearchSlowsDown) {
+  std::atomic<int> visits = 0;
+  ScriptedNode voter({}, "role:standby");
+  voter.override_with([&](const Reply& command) {
+    visits += command.items[0] == "NODES" ? 1 : 0;
+    return std::nullopt;
+  });
+  Cluster cluster({voter.server()}, {}, 60s);
+  EXPECT_THROW(cluster.connect_to_primary(Clock::now() + 1s), ConnectionLost);
+  EXPECT_LT(visits, 100);
+}
+
 TEST(Cluster, ALongSearchGoesOnCallingAVoterThatAnswered) {
   const Fd silent = listen_on(Address::parse("127.0.0.1:0"));
   std::atomic<int> calls = 0;  // Beyond those of its visits.

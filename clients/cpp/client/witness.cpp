@@ -1,5 +1,7 @@
 #include "client/witness.hpp"
 
+#include <utility>
+
 namespace tidecast::client {
 namespace {
 
@@ -7,12 +9,14 @@ namespace {
 constexpr Duration kConnectTimeout = 20ms;
 // A node that fails to connect is followed by a pause this many times as long as it took.
 constexpr int kBackOff = 10;
-// A node that brings no news for this long may be frozen or cut off too.
+// A node that brings no news for this long may be frozen or cut off too. That time grows with the silence.
 constexpr Duration kPatience = 50ms;
 
 }  // namespace
 
 void Witness::watch(const Address& primary, std::uint64_t epoch, std::string_view cluster_id) {
+  if (primary != primary_ || epoch != epoch_) previous_ = usual_ = {};
+  present_ = {};
   primary_ = primary;
   epoch_ = epoch;
   cluster_id_ = cluster_id;
@@ -20,13 +24,19 @@ void Witness::watch(const Address& primary, std::uint64_t epoch, std::string_vie
   dismiss();
 }
 
+bool Witness::is_overdue(Duration silence) {
+  if (silence < present_) usual_ = std::min(present_, std::exchange(previous_, present_));
+  present_ = silence;
+  return silence >= std::max(kLeastSilence, usual_) && Clock::now() >= next_try_;
+}
+
 std::optional<std::string> Witness::successor(Duration silence, std::span<const std::string> servers,
                                               std::span<const std::string> voters) {
-  if (silence < kLeastSilence) return std::nullopt;
+  if (!is_overdue(silence)) return std::nullopt;
   const Instant now = Clock::now();
-  if (now < next_try_) return std::nullopt;
   next_try_ = now + pause(silence);
-  if (std::min(silence, now - connected_) > kPatience) connection_.reset();
+  const Duration patience = std::max({kPatience, 3 * usual_, silence / 2});
+  if (std::min(silence, now - trusted_) > patience) connection_.reset();
   try {
     if (!connection_)
       unanswered_++ < voters.size() ? connect(voters, voters_tried_) : connect(servers, servers_tried_);
@@ -43,7 +53,7 @@ void Witness::connect(std::span<const std::string> servers, std::size_t& tried) 
     const std::string& server = servers[tried++ % servers.size()];
     if (Address::parse(server) != primary_) connection_.emplace(open_(server, kConnectTimeout));
   }
-  connected_ = Clock::now();
+  trusted_ = Clock::now();
   is_asking_ = false;
 }
 
@@ -55,10 +65,12 @@ std::optional<std::string> Witness::ask() {
     is_asking_ = false;
     unanswered_ = 0;
     const Fields info(reply->text);
-    if (info.text("cluster_id") == cluster_id_) on_info_(info);
-    if (info.text("cluster_id") == cluster_id_ && info.number("epoch") > epoch_ &&
-        !info.text("primary").empty())
-      return std::string(info.text("primary"));
+    if (info.text("cluster_id") == cluster_id_) {
+      on_info_(info);
+      if (info.number("epoch") > epoch_ && !info.text("primary").empty())
+        return std::string(info.text("primary"));
+      if (info.number("serving") != 0) trusted_ = Clock::now();  // One that is cut off soon stops serving.
+    }
   }
   connection_->queue({"INFO"});
   connection_->send();

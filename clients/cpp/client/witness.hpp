@@ -9,6 +9,9 @@ namespace tidecast::client {
 
 // Asks another node whether a silent primary has been replaced. One that is frozen or cut off sends no reset,
 // and a short timeout would give up on one that is only busy.
+//
+// All of an overloaded primary's clients wait, and their questions would add to the load. So it scales its
+// times by the silences that this primary has lately ended by itself.
 class Witness {
  public:
   // A primary that has been silent for less is not asked about. No election ends sooner.
@@ -24,14 +27,18 @@ class Witness {
   std::uint64_t epoch() const { return epoch_; }
   const std::string& cluster_id() const { return cluster_id_; }
   void dismiss() { connection_.reset(); }
-  // Call every pause(), or more often. Returns the address of a later epoch's primary, once one of `servers`
+  // Call it as each silence begins, and then every pause() or more often. True if successor() is due.
+  bool is_overdue(Duration silence);
+  // Returns the address of a later epoch's primary, once one of `servers`
   // names it. It blocks only to connect, and then briefly.
   //
   // It keeps to `voters` while any of them answers. Most of them must run for there to be a successor, but
   // any number of replicas may be silent.
   std::optional<std::string> successor(Duration silence, std::span<const std::string> servers,
                                        std::span<const std::string> voters = {});
-  static Duration pause(Duration silence) { return std::max(kLeastSilence - silence, silence / 32); }
+  Duration pause(Duration silence) const {
+    return std::max({kLeastSilence - silence, silence / 32, usual_ / 4});
+  }
 
  private:
   void connect(std::span<const std::string> servers, std::size_t& tried);
@@ -47,7 +54,9 @@ class Witness {
   std::size_t servers_tried_ = 0, voters_tried_ = 0;
   std::size_t unanswered_ = 0;  // Tries since the last answer.
   bool is_asking_ = false;
-  Instant connected_{}, next_try_{};
+  Instant trusted_{}, next_try_{};  // The first is when it connected, or last found that node serving.
+  // The present silence, the one before, and the shorter of the two that ended last.
+  Duration present_{}, previous_{}, usual_{};
 };
 
 }  // namespace tidecast::client
