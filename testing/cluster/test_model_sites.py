@@ -23,6 +23,7 @@ BOUNDS = [
     "STRICT COMMANDS=2 WRITES=1 POWER_CUTS=1",
     "COMMANDS=1 WRITES=2 POWER_CUTS=2",
     "STRICT COMMANDS=3 POWER_CUTS=1",
+    "WRITES=3 POWER_CUTS=3 ROLLBACKS=4 SYNCED",
 ]
 
 # For each rule: bounds within which the model breaks without it, and the invariant that it breaks first.
@@ -49,6 +50,8 @@ RULES = {
     "promotion_jumps": ("WRITES=1 COMMANDS=1", "number_names_one_history"),
     "jump_passes_dropped": ("COMMANDS=4 SITES=3 SYNCED", "promotions_land_apart"),
     "jump_passes_switched": ("COMMANDS=3", "promotions_land_apart"),
+    "copy_is_not_ahead": ("WRITES=1 POWER_CUTS=1 ROLLBACKS=1", "serves_confirmed_writes"),
+    "unseen_starts_count": ("WRITES=1 POWER_CUTS=1 ROLLBACKS=1", "serves_confirmed_writes"),
     "client_checks_last_write": ("CLIENT WRITES=2 COMMANDS=1", "requests_apply_once_in_order"),
 }
 

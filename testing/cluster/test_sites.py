@@ -2,6 +2,7 @@
 import json
 import os
 import re
+import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -349,3 +350,32 @@ def test_the_promises_hold_when_either_site_or_both_lose_what_was_not_synced(sta
     live.run("power", "on")
     put_at_both(live, "k")
     assert "Every promise of two sites held" in torture(live, rounds, name)
+
+
+@pytest.mark.parametrize("copies_are_cold", [True, False], ids=["copied-together", "copied-in-turn"])
+def test_a_site_that_was_rolled_back_stays_closed_and_its_partner_keeps_the_confirmed_writes(
+        start_sites, tmp_path, copies_are_cold):
+    live, warm, _ = start_sites()
+    live.client().call("PUT", "limit", 1000)
+    live.run("stop", 5)
+    for voters in [range(5)] if copies_are_cold else [[voter] for voter in range(5)]:
+        live.run("stop", ",".join(map(str, voters)))
+        for voter in voters:
+            shutil.copytree(live.node(voter)["data"], tmp_path / f"copy-{voter}")
+        live.run("start", ",".join(map(str, voters)))
+        live.run("wait", "voters")
+    number = eventually(lambda: live.client().call("PUT", "limit", 0))
+    eventually(lambda: live.client().call("WAITREMOTE", number, 1000))
+    live.run("kill", "voters")
+    for voter in range(5):
+        shutil.rmtree(live.node(voter)["data"])
+        shutil.move(tmp_path / f"copy-{voter}", live.node(voter)["data"])
+    for _ in range(2):
+        live.run("start", "voters")
+        eventually(lambda: any(live.info(voter).get("site_copy_ahead_seq", 0) >= number for voter in range(5)))
+        assert live.info(live.primary())["site_closed"] == "held"
+        assert "was rolled back" in tidecast("status", "--server", live.address(0), check=False).stdout
+        assert "was rolled back" in refusal(live, *ALONE)
+        live.run("kill", "voters")
+    site(warm, *PROMOTE)
+    assert eventually(lambda: warm.client().call("READAFTER", number, "limit"))[1] == b"0"

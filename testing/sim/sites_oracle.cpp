@@ -33,6 +33,9 @@ void SitesOracle::after_turn(Cluster& cluster, Process& process) {
   // A switch may have followed in the same turn.
   const log::Site& last = peer.log().end().site;
   on_confirmed(cluster, liaison->confirmed(), liaison->role() == site::Role::warm ? last.live : last.partner);
+  const Sequence ahead = liaison->status({}).copy_ahead_to;
+  if (ahead != Sequence{} && last.is_bound() && !cluster.has_three_old_folders)
+    violate(kOneHistory, "{}takes its partner to be ahead, at write {}", cluster.label, ahead.value);
   if (liaison->status({}).differs && world_.coverage[index_of(Event::bit_flip)] == 0)
     violate(kOneHistory, "{}finds that the two state hashes differ", cluster.label);
 }

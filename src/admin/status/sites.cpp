@@ -58,6 +58,7 @@ std::optional<Sites> Sites::read(const client::Fields& info) {
               .needed_capacity = info.number("site_needed_capacity"),
               .differs = info.number("site_differs") != 0,
               .is_stranded = info.number("site_stranded") != 0,
+              .copy_ahead_seq = info.number("site_copy_ahead_seq"),
               .users_differ = info.number("site_users_differ") != 0,
               .trouble = std::string(info.text("site_trouble"))};
   if (const std::string_view heard = info.text("site_heard"); !heard.empty()) {
@@ -78,6 +79,14 @@ std::string to_lines(const Sites& sites) {
 
 std::vector<std::string> warnings(const Sites& sites) {
   std::vector<std::string> found;
+  if (sites.copy_ahead_seq > 0) {
+    found.push_back(fmt::format(
+        "The other site holds acknowledged writes up to {} that this one lacks, so these voters have started "
+        "from old copies of their folders. Keep the other site as it is, and see \"A site that was rolled "
+        "back\" in guide/two-sites.md.",
+        sites.copy_ahead_seq));
+    return found;
+  }
   if (!sites.closed.empty() && !sites.is_warm()) found.push_back(why_closed(sites));
   if (sites.role == "yielded") return found;
   if (sites.differs) {

@@ -35,6 +35,7 @@ struct Sites {
   std::uint64_t needed_capacity = 0;
   bool differs = false;
   bool is_stranded = false;
+  std::uint64_t copy_ahead_seq = 0;
   bool users_differ = false;
   std::string trouble;
 };

@@ -57,6 +57,14 @@ void Liaison::hear(Instant now, const Answer& answer) {
   const bool is_partner = answer.cluster == own.partner;
   if (is_partner && answer.moves > own.moves) outmoved_ = answer.kept;
   if (answer.moves != own.moves || answer.live != settings_.own || (own.is_bound() && !is_partner)) return;
+  if (ahead_ && ahead_->cluster == answer.cluster) {
+    other_ = {answer.cluster, now, answer.acknowledged, answer.skipped};
+    return;
+  }
+  if (is_ahead_of(end_, answer.acknowledged, answer.skipped)) {
+    other_ = ahead_ = {answer.cluster, now, answer.acknowledged, answer.skipped};
+    return;
+  }
   if (heard_ && asked_at(answer) < asked_at(*heard_)) return;
   if (!heard_ || heard_->reign != answer.reign) met_ = now;
   heard_ = answer;
@@ -70,6 +78,12 @@ void Liaison::hear(Instant now, const Answer& answer) {
 const Answer* Liaison::partners_answer() const {
   const bool counts = heard_ && heard_->cluster == end_.site.partner && heard_->moves == end_.site.moves;
   return counts ? &*heard_ : nullptr;
+}
+
+const Liaison::Other* Liaison::copy_ahead() const {
+  const bool is_sure =
+      ahead_ && other_ && other_->cluster == ahead_->cluster && progress_.vouched > ahead_->heard;
+  return is_sure ? &*ahead_ : nullptr;
 }
 
 // It leaves room for clocks that drift, and for the reads that the last frame still allows on any node.
@@ -146,6 +160,13 @@ void Liaison::check_promotion(Instant now, const Order& order) const {
 void Liaison::check_partner(Instant now, const Order& order) const {
   if (outmoved_) fail("the other site has been promoted");
   if (order.kind == Kind::promote) return check_promotion(now, order);
+  if (const Other* const ahead = copy_ahead()) {
+    fail(
+        "the copy holds writes up to {} that this site lacks, so leave both as they are, and see \"A site "
+        "that "
+        "was rolled back\" in guide/two-sites.md",
+        ahead->acknowledged.value);
+  }
   if (order.kind == Kind::alone) return;
   if (!heard_ || heard_->moves != end_.site.moves || !is_timely(now, *heard_))
     fail("no warm copy of this site answers it");
@@ -305,6 +326,7 @@ Status Liaison::status(Instant now) const {
     status.differs = heard_->differs;
     status.is_stranded = heard_->stranded;
   }
+  if (const Other* const ahead = copy_ahead()) status.copy_ahead_to = ahead->acknowledged;
   status.lag = arrears_.lag(now);
   return status;
 }

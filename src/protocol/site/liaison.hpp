@@ -100,6 +100,8 @@ class Liaison {
   log::Site site() const;
   // The newest answer, if it is the partner's and agrees on the moves.
   const Answer* partners_answer() const;
+  // `ahead_`, if no other copy was heard since, and no later primary can have given it what this log lacks.
+  const Other* copy_ahead() const;
   bool is_timely(Instant now, const Answer& answer) const;
   std::optional<table::Condition> closed_by(Instant now, const log::Site& site) const;
   // One that needs no order.
@@ -129,6 +131,7 @@ class Liaison {
   std::optional<Other> other_;
   std::optional<Answer> heard_;  // The newest from a copy of this site's own history.
   Instant met_;                  // When the primary that gave it was first heard.
+  std::optional<Other> ahead_;   // A copy with records that this log lacks. Its answers count for nothing.
   Sequence confirmed_;
   std::optional<Sequence> outmoved_;  // The partner has more moves, and has kept the writes up to here.
   Instant last_answered_;             // No lease that this site has given runs from later.

@@ -3,6 +3,7 @@
 #include "base/cluster_id.hpp"
 #include "base/error.hpp"
 #include "log/calendar.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::site {
 namespace {
@@ -32,6 +33,14 @@ std::string_view name(Role role) { return role == Role::warm ? "warm" : name(sta
 
 Role role_of(const log::Site& site, ClusterId own) {
   return site && site.live != own ? Role::warm : static_cast<Role>(site.bond);
+}
+
+// Only elections by all five skip numbers between two moves. Those that the copy has yet to see must fit
+// between its end and this one.
+bool is_ahead_of(const log::Point& end, Sequence copied, std::uint64_t skipped) {
+  if (skipped > end.site.skipped) return true;
+  const std::uint64_t openings = (end.site.skipped - skipped) / (table::kAllFiveNumbers - 1);
+  return copied + openings * table::kAllFiveNumbers > end.sequence;
 }
 
 void check(const Order& order, const log::Site& site, ClusterId own) {

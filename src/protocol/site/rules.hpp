@@ -37,6 +37,11 @@ constexpr std::uint64_t kJump = std::uint64_t{1} << 40;
 // primary, which cannot know the others' settings, can close the site in time.
 constexpr Duration longest_proof(Duration lease) { return lease / 8; }
 
+// Whether a copy with the same moves, which has reached `copied` and `skipped` so many numbers, has records
+// that the log which ends at `end` lacks. It is sure to tell as long as that log has gained only openings
+// since it parted from the copy, as while its site is held.
+bool is_ahead_of(const log::Point& end, Sequence copied, std::uint64_t skipped);
+
 // Throws an Error for the operator, unless a cluster whose log ends with `site` may obey.
 void check(const Order& order, const log::Site& site, ClusterId own);
 

@@ -105,6 +105,50 @@ TEST(Liaison, OnlyThePartnersCurrentPrimaryConfirms) {
   EXPECT_EQ(live.liaison.confirmed(), Sequence{});
 }
 
+TEST(Liaison, ASiteThatWasRolledBackStaysHeldHoweverOftenItStarts) {
+  const auto start_cold = [](Primary& site, int times) {
+    for (; times > 0; --times) {
+      site.end.site = site.end.site.after_skip(table::kAllFiveNumbers - 1);
+      site.end.sequence = site.end.sequence + table::kAllFiveNumbers;
+    }
+    site.acknowledge();
+  };
+  for (const int starts : {1, 2, 3}) {
+    for (const int copied_starts : {0, 1, 2, 3}) {
+      for (const std::uint64_t lost : std::array<std::uint64_t, 3>{0, 1, table::kAllFiveNumbers}) {
+        SCOPED_TRACE(fmt::format("{} starts, {} copied, {} writes lost", starts, copied_starts, lost));
+        Primary live(kA, pair_of(false)), warm(kB, pair_of(false));
+        start_cold(warm, copied_starts);
+        warm.write(lost);
+        start_cold(live, starts);
+        live.hear(warm, kNow);
+        const bool is_ahead = lost > 0 || copied_starts > starts;
+        ASSERT_EQ(live.turn(kNow), !is_ahead);
+        EXPECT_EQ(live.liaison.status(kNow).copy_ahead_to, is_ahead ? warm.end.sequence : Sequence{});
+        if (!is_ahead) continue;
+        EXPECT_EQ(live.liaison.closed(kNow), Condition::held);
+        EXPECT_EQ(live.liaison.confirmed(), Sequence{});
+        EXPECT_THAT([&] { live.liaison.begin(kNow, {alone}); },
+                    ThrowsMessage<Error>(HasSubstr("rolled back")));
+      }
+    }
+  }
+}
+
+TEST(Liaison, ACopyThatWasAheadIsNotPairedOnceTheNumbersHavePassedIt) {
+  Primary live(kA, {}), warm(kB, kSeed), seeded_again(kC, kSeed);
+  warm.write(1);
+  live.acknowledge(kNow);
+  live.hear(warm, kNow);
+  EXPECT_EQ(live.liaison.status(kNow).copy_ahead_to, Sequence{}) << "it may only have been deposed";
+  live.write(5);
+  live.hear(warm, kNow);
+  EXPECT_THAT([&] { live.liaison.begin(kNow, {pair}); }, ThrowsMessage<Error>(HasSubstr("rolled back")));
+  live.hear(seeded_again, kNow);
+  live.liaison.begin(kNow, {pair});
+  EXPECT_TRUE(live.turn(kNow));
+}
+
 TEST(Liaison, AStrictSiteWhoseClockIsSixPercentSlowerStillServesNoReadAfterThePromotion) {
   Primary live(kA, pair_of(true)), warm(kB, pair_of(true));
   live.hear(warm, kNow);

@@ -28,6 +28,7 @@ struct Status {
   std::uint64_t needed_capacity = 0;  // The copy has stopped until its capacity is raised to this.
   bool differs = false;               // The two state hashes did, when they were last compared.
   bool is_stranded = false;           // The copy can never go on.
+  Sequence copy_ahead_to;  // Zero, unless the copy has writes up to here that this live site lacks.
 };
 
 }  // namespace tidecast::site

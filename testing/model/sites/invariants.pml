@@ -10,6 +10,8 @@ hidden byte partner_can_copy;
 hidden byte either_site_can_go_on;
 hidden byte one_of_a_pair_yields;
 hidden byte requests_apply_once_in_order;
+hidden byte only_old_folders_are_behind;
+hidden byte serves_confirmed_writes;
 hidden byte goal_is_out_of_reach;
 
 hidden byte one, other, most_moves;
@@ -65,17 +67,33 @@ inline check_two_sites() {
   check(partner_can_copy, found || promotions > 0)
 }
 
-inline check_all() {
+inline check_sound_sites() {
   most_moves = 0;
   for (one : 0 .. SITES - 1) {
     most_moves = (TAIL(one).moves > most_moves -> TAIL(one).moves : most_moves)
   }
   for (one : 0 .. SITES - 1) {
     check_log();
+    check(only_old_folders_are_behind,
+          !(site[one].answer.sent && LIVE(one) && IS_AHEAD(one)) || promotions > 0 || WITHOUT);
     check(either_site_can_go_on, overridden || one > 1 || LIVE(one) || NAMES_PARTNER(TAIL(one), one));
     for (other : one + 1 .. SITES - 1) {
       check_two_sites()
     }
   }
+}
+
+/* A rollback loses acknowledged writes, and gives their numbers out again. */
+inline check_rolled_back() {
+  for (one : 0 .. SITES - 1) {
+    check(serves_confirmed_writes, HAS(one, confirmed_writes) || !(SERVES(one) || WARM(one)))
+  }
+}
+
+inline check_all() {
+  if
+  :: rollbacks > 0 -> check_rolled_back()
+  :: else -> check_sound_sites()
+  fi;
   check(goal_is_out_of_reach, !(REACH))
 }

@@ -23,6 +23,8 @@
 #define jump_passes_switched 21
 #define client_checks_last_write 22
 #define unassured_copy_needs_statement 23
+#define copy_is_not_ahead 24
+#define unseen_starts_count 25
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -54,7 +56,7 @@
 inline assign(to, from) {
   to.number = from.number; to.write = from.write; to.request = from.request; to.moves = from.moves;
   to.live = from.live; to.partner = from.partner; to.bond = from.bond; to.strict = from.strict;
-  to.drops = from.drops; to.pairing = from.pairing; to.writes = from.writes
+  to.drops = from.drops; to.starts = from.starts; to.pairing = from.pairing; to.writes = from.writes
 }
 
 hidden Record blank;
@@ -75,7 +77,8 @@ inline drop_tail() {
 
 inline drop_answer() {
   site[s].answer.sent = 0; site[s].answer.from = 0; site[s].answer.moves = 0;
-  site[s].answer.acknowledged = 0; site[s].answer.timely = 0; site[s].answer.is_copy = 0
+  site[s].answer.acknowledged = 0; site[s].answer.timely = 0; site[s].answer.is_copy = 0;
+  site[s].answer.starts = 0
 }
 
 inline forget_partner() {
@@ -150,6 +153,8 @@ inline copy() {
     k = TAIL(s).writes;
     site[s].tail++;
     assign(TAIL(s), site[t].log[found]);
+    /* The copy counts the starts that it has copied. */
+    TAIL(s).starts = site[s].log[site[s].tail - 1].starts + site[t].log[found].starts - site[t].log[found - 1].starts;
     TAIL(s).writes = k | (TAIL(s).write -> BIT(TAIL(s).write) : 0)
   :: else
   fi
@@ -170,6 +175,7 @@ inline ask(behind) {
   site[s].answer.from = t;
   site[s].answer.moves = site[t].log[k].moves;
   site[s].answer.acknowledged = (RULE(answer_acknowledged) -> site[t].log[k].number : TAIL(t).number);
+  site[s].answer.starts = site[t].log[k].starts;
   site[s].answer.timely = 1;
   site[s].answer.is_copy = site[t].log[k].live == s;
   if
@@ -182,6 +188,13 @@ inline ask(behind) {
 
 #define GIVES_LEASE(s) (site[s].answer.timely || !RULE(lease_runs_from_asking))
 
+/* The copy has records that this log lacks. */
+#define UNSEEN_STARTS(s) (TAIL(s).starts - site[s].answer.starts)
+#define IS_AHEAD(s) \
+  (RULE(copy_is_not_ahead) && site[s].answer.is_copy && site[s].answer.moves == TAIL(s).moves && \
+   (UNSEEN_STARTS(s) < 0 || \
+    site[s].answer.acknowledged + RULE(unseen_starts_count) * UNSEEN_STARTS(s) * SKIP > TAIL(s).number))
+
 inline hear() {
   /* So that a strict pairing begins with a lease. */
   if
@@ -193,7 +206,8 @@ inline hear() {
   :: LIVE(s) && (site[s].answer.from == TAIL(s).partner || !RULE(only_partner_is_heard)) ->
     if
     :: site[s].answer.moves > TAIL(s).moves -> append(0); TAIL(s).bond = YIELDED; forget_partner()
-    :: BOUND(TAIL(s)) && (site[s].answer.moves == TAIL(s).moves ||
+    :: BOUND(TAIL(s)) && !IS_AHEAD(s) &&
+                         (site[s].answer.moves == TAIL(s).moves ||
                           (site[s].answer.moves < TAIL(s).moves && !RULE(only_equal_moves_count))) ->
       site[s].caught_up = site[s].answer.acknowledged == TAIL(s).number && commands < COMMANDS;
       site[s].leased = (TAIL(s).strict && GIVES_LEASE(s) -> BIT(TAIL(s).partner) : site[s].leased);
@@ -238,12 +252,20 @@ inline lose_unsynced() {
   drop_tail()
 }
 
+/* The voters get old copies of their folders, which lack one more record. */
+inline roll_back() {
+  rollbacks++;
+  drop_tail();
+  site[s].acknowledged = site[s].tail
+}
+
 /* All five voters elect a primary. Nothing is served or answered before its opening is acknowledged. */
 inline start_site() {
   site[s].off = 0;
   if
   :: LIVE(s) || !RULE(warm_site_skips_nothing) ->
     append(SKIP);
+    TAIL(s).starts++;
     TAIL(s).bond = (TAIL(s).bond == PAIRED && RULE(power_cut_holds) -> HELD : TAIL(s).bond)
   :: else
   fi;

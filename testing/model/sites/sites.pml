@@ -29,6 +29,7 @@ end:
   RUNNING("fails over, and loses a record\n", MAY_BE_UNCOMMITTED(s), drop_tail(); start_primary())
   RUNNING("loses power\n", power_cuts < POWER_CUTS, power_cuts++; site[s].off = 1; start_primary())
   STEP("had not synced a record\n", site[s].off && site[s].tail > site[s].acknowledged, lose_unsynced())
+  STEP("is rolled back\n", site[s].off && LIVE(s) && site[s].tail > 0 && rollbacks < ROLLBACKS, roll_back())
   STEP("starts\n", site[s].off, start_site())
 #ifndef NEVER_ALONE
   COMMAND("runs alone\n", LIVE(s) && BOUND(TAIL(s)), site_alone())

@@ -9,6 +9,9 @@
 #ifndef POWER_CUTS
 #define POWER_CUTS 0
 #endif
+#ifndef ROLLBACKS
+#define ROLLBACKS 0
+#endif
 #ifndef STRICT
 #define STRICT 0
 #endif
@@ -39,6 +42,7 @@ typedef Record {
   byte bond;
   byte strict;
   byte drops;   /* How many partners `site alone` has dropped since the last promotion. */
+  byte starts;  /* How many starts after a power cut have skipped numbers. */
   byte pairing; /* For the invariants: which `site pair` named this partner. */
   byte writes   /* For the invariants: a bit for each write up to here. */
 };
@@ -49,6 +53,7 @@ typedef Answer {
   byte from;
   byte moves;
   short acknowledged;
+  byte starts;
   byte is_copy; /* It names the asker as live. */
   byte timely /* The question left less than a lease ago. */
 };
@@ -73,7 +78,7 @@ byte request = 1;
 short last_acknowledged;
 
 /* What has happened so far, for the bounds and the invariants. */
-byte writes, power_cuts, commands, promotions, pairings;
+byte writes, power_cuts, rollbacks, commands, promotions, pairings;
 short number_of[WRITES + 1];
 byte acknowledged_writes, confirmed_writes, discarded_writes;
 byte overridden; /* A bit for each pairing that `site alone` or `site promote` has ended. */
