@@ -12,10 +12,10 @@ namespace tidecast::node {
 // Keeps a plain replica's witness beside its `cluster_file`, so that it outlasts a crash and a power cut
 // (src/io/disk/folder.md#a-replicas-witness).
 //
-// Only a thread of its own writes the file. No failure of the disk throws, or holds up the node.
+// Only threads of its own write the file. No failure of the disk throws, or holds up the node.
 class WitnessFile {
  public:
-  // A crash of the process may lose the marks of the first, and a power cut those of the second.
+  // A crash of the process may lose the marks of the first, and a power cut those of the second and a sync.
   static constexpr Duration kWriteEvery = 10ms, kSyncEvery = 100ms;
   static constexpr Duration kPatience = 2s;  // For one write and its sync.
 

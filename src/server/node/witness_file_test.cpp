@@ -15,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
+constexpr off_t kSlotBytes = 72, kSecond = 4096, kThird = 8192;
+
 log::Witness mark(std::uint64_t position) { return {{7}, {{3}, {10}, 99}, {position}, 55}; }
 
 class WitnessFiles : public testing::Test {
@@ -54,7 +56,7 @@ TEST_F(WitnessFiles, GiveTheNextStartTheLastMarkWithOrWithoutAStop) {
 TEST_F(WitnessFiles, NeverGiveAMarkThatWasNotShownWhicheverBitFlips) {
   {
     WitnessFile file(config);
-    until(file, mark(100), [&] { return found() == mark(100); });
+    until(file, mark(100), [&] { return found() == mark(100) && fs::file_size(path) > kThird; });
     file.show(mark(200));
   }
   const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
@@ -64,9 +66,9 @@ TEST_F(WitnessFiles, NeverGiveAMarkThatWasNotShownWhicheverBitFlips) {
     byte ^= std::byte{1} << offset % 8;
     ASSERT_EQ(::pwrite(file.get(), &byte, 1, offset), 1);
   };
-  constexpr off_t kSlotBytes = 72, kSecond = 4096;
-  ASSERT_EQ(fs::file_size(path), kSecond + kSlotBytes);
+  ASSERT_EQ(fs::file_size(path), kThird + kSlotBytes);
   for (off_t offset = 0; offset < kSlotBytes; offset++) {
+    flip(kThird + offset);
     flip(kSecond + offset);
     EXPECT_EQ(found(), mark(100));
     flip(offset);
@@ -75,6 +77,7 @@ TEST_F(WitnessFiles, NeverGiveAMarkThatWasNotShownWhicheverBitFlips) {
     flip(kSecond + offset);
     EXPECT_EQ(found(), mark(200));
     flip(offset);
+    flip(kThird + offset);
   }
 }
 
