@@ -535,6 +535,23 @@ INSTANTIATE_TEST_SUITE_P(Places, RotTest,
                                          Rot{"SectorOfThePromise", 0, 20, true}),
                          [](const auto& test) { return test.param.name; });
 
+TEST_F(WatchTest, NoiseRightAfterTheLogIsMended) {
+  options.proofread_rest = 10ms;
+  {
+    Voter voter(options);
+    write(voter, 1);
+    wal::SegmentReader reader(segment(1));
+    std::uint64_t end = wal::kBlock;
+    while (const auto batch = reader.header_at(end)) end = batch->next_offset();
+    const auto written = fs::last_write_time(segment(1));
+    write_at(segment(1), end, std::string(2 * wal::kBlock, 'x'));
+    fs::last_write_time(segment(1), written);
+    ASSERT_TRUE(notices(voter));
+    remake(voter);
+  }
+  expect_to_start();
+}
+
 TEST_F(WatchTest, AStallOfTheProofreaderDoesNotLengthenItsRest) {
   options.proofread_rest = 10ms;
   Voter voter(options);

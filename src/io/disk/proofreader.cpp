@@ -126,6 +126,11 @@ void Proofreader::read_segments() {
       if (place && !reader.header_at(wal::kBlock)) throw damage_at(reader, wal::kBlock);
       if (number < first_needed && !has_turn) return pace(kOpeningBytes);
       const std::uint64_t end = place ? read_batches(reader, *place) : wal::kBlock;
+      // A start takes noise here for a damaged batch. One that is being written may look so for a moment.
+      if (wal::SegmentReader(file).is_damaged_at(end)) {
+        pause(kRestStep);
+        if (wal::SegmentReader(file).is_damaged_at(end)) throw damage_at(reader, end);
+      }
       if (!place || !place->segment.is_tail_freed) read_unused(file, end);
     });
     if (has_turn) {

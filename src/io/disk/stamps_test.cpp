@@ -185,6 +185,14 @@ TEST_F(LastBatchTest, NeitherAStartNorAToolTakesNoiseForATear) {
   EXPECT_THAT(describe(rebuilt), HasSubstr("may have been acknowledged"));
 }
 
+TEST_F(LastBatchTest, NoiseAfterTheEndThatACleanStopKnewIsNoBatch) {
+  write_at(segment, kLast + kSmallBatch, noise(kSmallBatch));
+  EXPECT_FALSE(wal::survey(folder, 1, log.end().position).damaged);
+  EXPECT_TRUE(wal::survey(folder, 1).damaged);
+  write_at(segment, kLast, noise(kSmallBatch));
+  EXPECT_TRUE(wal::survey(folder, 1, log.end().position).damaged);
+}
+
 TEST_F(LastBatchTest, AnArchiveReportsItAndFetchesItAgain) {
   const fs::path archive = scratch / "archive";
   const Bytes last = log.range(before.position, log.end().position);

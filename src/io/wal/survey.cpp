@@ -116,7 +116,7 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
     found.segments.back().is_used_exact = true;
     found.end = extent.end;
     found.torn = extent.torn;
-    found.damaged = extent.damaged;
+    found.damaged = extent.damaged && extent.end != known_end;
     found.is_rest_unwritten = extent.is_rest_unwritten;
     found.mendable = std::move(extent.mendable);
   }
