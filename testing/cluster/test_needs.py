@@ -29,7 +29,8 @@ def test_the_check_refuses_more_memory_than_the_host_has(host, tmp_path):
     settings = host.settings.replace('/table"', '/shm/table"')
     host.config.write_text(settings.replace('"1MiB"', str(there_is * 9 // 10)))
     checked = after(host, f"mount -t tmpfs -o size={4 * there_is} shm {tmp_path}/shm", "--check")
-    assert checked.returncode == 1 and f"this host has {there_is >> 20} MiB" in checked.stderr
+    reserved = next((int(line.split()[1]) << 10 for line in open("/proc/meminfo") if line.startswith("Hugetlb:")), 0)
+    assert checked.returncode == 1 and f"this host has {there_is - reserved >> 20} MiB" in checked.stderr
 
 
 def test_neither_the_check_nor_a_start_takes_more_memory_than_the_control_group_allows(host):
@@ -44,6 +45,15 @@ def test_neither_the_check_nor_a_start_takes_more_memory_than_the_control_group_
     for words in ["--check"], []:
         refused = after(host, limited_to(200 << 20), *words)
         assert refused.returncode == 1 and "its control group allows 200 MiB" in refused.stderr
+
+
+def test_the_limit_at_which_the_group_is_throttled_counts_too(host):
+    if not any(line.startswith("0::") for line in open("/proc/self/cgroup")):
+        pytest.skip("this host has only the first version of control groups")
+    host.config.write_text(host.settings.replace("1MiB", "100MiB"))
+    refused = after(host, f"mount -t tmpfs groups /sys/fs/cgroup; echo {200 << 20} > /sys/fs/cgroup/memory.high",
+                    "--check")
+    assert refused.returncode == 1 and "its control group allows 200 MiB" in refused.stderr
 
 
 def test_the_check_compares_a_voters_disk_with_a_full_table(host, tmp_path):

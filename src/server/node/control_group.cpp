@@ -21,7 +21,9 @@ constexpr Version kSecond{"sys/fs/cgroup", "memory.max", "memory.current", {"act
 
 void lower_to(const fs::path& group, const Version& version, GroupLimits& limits) {
   limits.swap = std::min(limits.swap, number_in(group / "memory.swap.max").value_or(UINT64_MAX));
-  const std::optional<std::uint64_t> limit = number_in(group / version.limit);
+  std::optional<std::uint64_t> limit = number_in(group / version.limit);
+  // A group above this is throttled until it gives memory back, which a sealed table cannot.
+  if (const auto high = number_in(group / "memory.high")) limit = std::min(*high, limit.value_or(*high));
   if (!limit) return;
   std::uint64_t used = number_in(group / version.usage).value_or(0);
   for (const char* label : version.cached)

@@ -67,6 +67,10 @@ TEST(FreeMemory, IsTheLeastOfTheHostAndEachControlGroup) {
   write("sys/fs/cgroup/slice/memory.current", "80000\n");
   write("sys/fs/cgroup/slice/memory.stat", "file 70000\ninactive_file 3000\nactive_file 500\n");
   EXPECT_EQ(free_memory(root.path()), 13'500);
+  write("sys/fs/cgroup/slice/memory.high", "85000\n");
+  EXPECT_EQ(free_memory(root.path()), 8'500);
+  write("sys/fs/cgroup/slice/unit/memory.high", "700\n");
+  EXPECT_EQ(free_memory(root.path()), 700);
   write("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "5000\n");
   write("sys/fs/cgroup/memory/old/memory.usage_in_bytes", "6000\n");
   EXPECT_EQ(free_memory(root.path()), 0);

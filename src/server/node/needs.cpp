@@ -96,10 +96,12 @@ std::size_t history_bytes(const config::Config& config) {
 
 void expect_memory(const config::Config& config) {
   const struct sysinfo info = host();
+  // Reserved huge pages are of no use to the table.
+  const std::uint64_t usable =
+      info.totalram * info.mem_unit - (number_in("/proc/meminfo", "Hugetlb:").value_or(0) << 10);
   const std::uint64_t needed = memory_needed(config);
-  for (const auto& [bytes, whose] :
-       {std::pair<std::uint64_t, const char*>(info.totalram * info.mem_unit, "this host has"),
-        {GroupLimits::of_this_process().memory, "its control group allows"}}) {
+  for (const auto& [bytes, whose] : {std::pair<std::uint64_t, const char*>(usable, "this host has"),
+                                     {GroupLimits::of_this_process().memory, "its control group allows"}}) {
     if (needed <= bytes) continue;
     fail(
         "with `memory` at {} MiB the node needs {} MiB of memory, and {} {} MiB: give it more, or lower "
