@@ -267,6 +267,75 @@ TEST_F(TableFileTest, AKeptTableThatIsNotTakenIsFreed) {
   EXPECT_EQ(::lseek(old.get(), kIndexOffset, SEEK_DATA), -1) << "it holds memory beyond its header";
 }
 
+constexpr std::uint64_t kLargeCapacity = 96 << 20;
+
+void fill_up(Table& table) {
+  const std::string value(100'000, 'v');
+  for (int key = 0; table.put(user(std::to_string(key)), to_bytes(value), {1});) key++;
+  table.publish({1});
+}
+
+std::uint64_t bytes_held(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
+}
+
+TEST_F(TableFileTest, AKeptTableThatIsCutWhileItIsTakenIsGivenUp) {
+  std::optional<Table> table(std::in_place, file, kLargeCapacity);
+  fill_up(*table);
+  const Buffer kept = table->bookkeeping();
+  table->keep();
+  table.reset();
+  permissions(file, std::filesystem::perms::owner_write, std::filesystem::perm_options::add);
+  {
+    const std::jthread cutter([&, full = bytes_held(file), cut = Fd(::open(file.c_str(), O_WRONLY))] {
+      for (struct stat status{};
+           ::fstat(cut.get(), &status) == 0 && std::cmp_greater_equal(status.st_blocks * S_BLKSIZE, full);)
+        continue;
+      EXPECT_EQ(::ftruncate(cut.get(), 0), 0);
+    });
+    table.emplace(file, kLargeCapacity, "", kept);
+  }
+  // The cut may have come too late.
+  serve(*table);
+  Reader reader = Reader::open(file);
+  const Reading reading = reader.read({"0"});
+  ASSERT_TRUE(reading);
+  EXPECT_EQ(reading.values[0].has_value(), table->was_kept());
+  fill(*table, "new");
+  EXPECT_THAT(Reader::open(file).read({"key"}).values, ElementsAre("new"));
+}
+
+TEST_F(TableFileTest, KeepingItTakesOnePieceMoreOnAnyNumberOfCores) {
+  Table table(file, kLargeCapacity);
+  table.reserve_all();
+  fill_up(table);
+  std::vector<std::filesystem::path> pieces;
+  for (const auto& fd : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code gone;
+    if (read_symlink(fd, gone).string().find("tidecast-table") != std::string::npos) pieces.push_back(fd);
+  }
+  // In this order the sum is never too high, since the file only grows and the pieces only shrink.
+  const auto held = [&] {
+    std::uint64_t bytes = bytes_held(file.string() + ".new");
+    for (const auto& piece : pieces) {
+      std::error_code gone;
+      if (read_symlink(piece, gone).string().find("tidecast-table") != std::string::npos)
+        bytes += bytes_held(piece);
+    }
+    return bytes;
+  };
+  const std::uint64_t before = held();
+  std::uint64_t peak = 0;
+  {
+    const std::jthread meter([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) peak = std::max(peak, held());
+    });
+    table.keep();
+  }
+  EXPECT_LE(peak, before + piece_bytes(table.view().size()) + kHugePageBytes);
+}
+
 TEST_F(TableFileTest, ItsOwnerCannotWriteItAndYetTakesItBackOrReplacesIt) {
   constexpr uid_t kNobody = 65534;
   permissions(folder, std::filesystem::perms::all);

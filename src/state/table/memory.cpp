@@ -13,9 +13,9 @@ namespace {
 
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
-// What a thread copies at a time. It lies within one piece.
+// What a thread copies at a time. It lies within one piece, which is enough for many threads.
 struct Stretch {
-  static constexpr std::uint64_t kMostBytes = piece_bytes(1);
+  static constexpr std::uint64_t kMostBytes = kHugePageBytes;
   std::uint64_t start, size;
 };
 
@@ -50,6 +50,28 @@ void map_over(const Addresses& addresses, const Fd& file, int protection, const 
                         _mm256_load_si256(reinterpret_cast<const __m256i*>(from + at)));
   }
   _mm_sfence();
+}
+
+// Lets a copy get no further ahead of the memory that its source has given back than it may at first.
+class Allowance {
+ public:
+  explicit Allowance(std::uint64_t bytes) : bytes_(bytes) {}
+
+  void raise(std::uint64_t more) {
+    bytes_ += more;
+    bytes_.notify_all();
+  }
+  void await(std::uint64_t total) const {
+    for (std::uint64_t seen = 0; (seen = bytes_) < total;) bytes_.wait(seen);
+  }
+
+ private:
+  std::atomic<std::uint64_t> bytes_;
+};
+
+std::uint64_t bytes_held(const Fd& file) {
+  struct stat status{};
+  return ::fstat(file.get(), &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
 }
 
 bool has_huge_pages(const Fd& file) {
@@ -110,23 +132,26 @@ void Memory::make_pieces() {
   }
 }
 
-// The file gives its memory back as the pieces take theirs.
+// The file gives its memory back as the pieces take theirs. It is not mapped, or cutting it would be fatal.
 bool Memory::take_kept(const Identity& identity) {
   const Fd kept = files_->open_kept(identity);
   if (!kept) return false;
-  const Addresses mapped(identity.size, PROT_NONE);
-  map_over(mapped, kept, PROT_READ, files_->path());
   std::vector<Stretch> stretches;
   add_stretches(kept, 0, extent_.front, stretches);
   add_stretches(kept, identity.size - extent_.back, identity.size, stretches);
+  std::atomic<bool> is_cut = false;
   side_by_side(cores_, stretches.size(), [&](std::size_t each) {
     const auto [start, size] = stretches[each];
     if (!populate({data() + start, size}, gathers())) fail_to_reserve();
-    if (::madvise(mapped.data() + start, size, MADV_POPULATE_READ) != 0)
-      fail_errno("cannot read the kept table {}", files_->path());
-    copy_past_the_cache(mapped.data() + start, {data() + start, size});
+    const ssize_t read = ::pread(kept.get(), data() + start, size, static_cast<off_t>(start));
+    if (read < 0) fail_errno("cannot read the kept table {}", files_->path());
+    if (std::cmp_less(read, size)) is_cut = true;
     punch(kept, std::max(start, kIndexOffset), start + size);
   });
+  if (is_cut || std::cmp_less(::lseek(kept.get(), 0, SEEK_END), identity.size)) {
+    for (const auto [start, size] : stretches) std::memset(data() + start, 0, size);
+    return false;
+  }
   std::uint64_t ready = 0;
   for (const Stretch& stretch : stretches) ready += stretch.start == ready ? stretch.size : 0;
   prefaulter_ = prefaulter_from(ready / kHugePageBytes * kHugePageBytes);
@@ -146,7 +171,8 @@ void Memory::keep(Extent used, const std::function<void()>& on_progress) {
   });
 }
 
-// Each piece gives its memory back once the file has all of it.
+// Each piece gives its memory back once the file has all of it. The two hold at most one piece more than the
+// table did.
 void Memory::copy_to(const Fd& file, Extent used, const std::function<void()>& on_progress) {
   const std::uint64_t piece_size = piece_bytes(addresses_.size());
   const Addresses mapped(addresses_.size(), PROT_NONE);
@@ -159,20 +185,42 @@ void Memory::copy_to(const Fd& file, Extent used, const std::function<void()>& o
   add_stretches(0, used.front, stretches);
   add_stretches(addresses_.size() - used.back, addresses_.size(), stretches);
   std::vector<std::atomic<std::size_t>> left(handout_->pieces.size());
-  for (const Stretch& stretch : stretches) ++left[stretch.start / piece_size];
+  std::vector<std::uint64_t> copied_of(left.size()), totals;
+  for (const auto [start, size] : stretches) {
+    ++left[start / piece_size];
+    copied_of[start / piece_size] += size;
+    totals.push_back((totals.empty() ? 0 : totals.back()) + size);
+  }
+  Allowance allowance(piece_size);
+  const auto drop = [&](std::size_t piece) {
+    const std::uint64_t held = std::max(bytes_held(handout_->pieces[piece]), copied_of[piece]);
+    drop_piece(piece);
+    allowance.raise(held);
+  };
   side_by_side(cores_, left.size(), [&](std::size_t piece) {
-    if (left[piece] == 0) drop_piece(piece);
+    if (left[piece] == 0) drop(piece);
     on_progress();
   });
-  side_by_side(cores_, stretches.size(), [&](std::size_t each) {
+  std::atomic<bool> has_failed = false;
+  const auto copy = [&](std::size_t each) {
     const auto [start, size] = stretches[each];
     const std::size_t piece = start / piece_size;
     const MutableBytes to{mapped.data() + start, size};
     if (!populate(to, must_gather)) fail("no room for the table in {}", files_->path());
     copy_past_the_cache(data() + start, to);
     ::madvise(to.data(), to.size(), MADV_DONTNEED);  // Or one thread would unmap them all in the end.
-    if (--left[piece] == 0) drop_piece(piece);
+    if (--left[piece] == 0) drop(piece);
     on_progress();
+  };
+  side_by_side(cores_, stretches.size(), [&](std::size_t each) {
+    allowance.await(totals[each]);
+    try {
+      if (!has_failed) copy(each);
+    } catch (...) {
+      has_failed = true;
+      allowance.raise(totals.back());
+      throw;
+    }
   });
 }
 
