@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks. Renew it, and reload."
 
+      - alert: TidecastDateDisputed
+        expr: tidecast_date_disputed > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The date of {{ $labels.instance }} is not that of two other voters, so it fails every RECENT while it leads. Check the time service."
+
       - alert: TidecastNodeInTrouble
         expr: tidecast_troubles > 0
         for: 1m
@@ -176,6 +183,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The warm site has stopped copying, or its state differs. Keep its folders, and run tidecast site status.
+
+      - alert: TidecastSiteRolledBack
+        expr: tidecast_site_copy_ahead_seq > 0
+        labels: {severity: page}
+        annotations:
+          summary: The other site holds writes that this one has lost. Keep it as it is, and run tidecast site status.
 
       - alert: TidecastSiteUnpaired
         expr: tidecast_site_lines_open and on (instance) tidecast_info{role="primary", site_bond="alone"}

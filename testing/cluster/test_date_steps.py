@@ -18,9 +18,9 @@ from test_sites import put_at_both, site, start_sites  # noqa: F401
 
 def shiftable_date(tmp_path):
     """A function that shifts the date, and the environment of the programs that see it."""
-    def shift(hours):
+    def shift(hours, only_pid=0):
         with open(tmp_path / "shift", "r+b") as file:
-            file.write(struct.pack("<q", 3600 * hours))
+            file.write(struct.pack("<qq", 3600 * hours, only_pid))
 
     (tmp_path / "shift").write_bytes(bytes(8))
     run("cc", "-shared", "-fPIC", Path(__file__).with_name("clients") / "date.c", "-o", tmp_path / "date.so")

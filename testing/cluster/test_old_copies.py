@@ -2,6 +2,7 @@
 import json
 import os
 import shutil
+import signal
 import struct
 import time
 from pathlib import Path
@@ -11,8 +12,9 @@ import pytest
 from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS
 from harness import eventually, open_bug, tidecast
 from operating import BRISK, status
+from resp_client import ReplyError
 from test_fallback import open_reader
-from test_restore import deposit
+from test_restore import deposit, lose_voters, start_voters
 from tidecast import Refused
 
 
@@ -33,7 +35,7 @@ def witness_file(lab):
 def saved_mark(lab):
     """The epoch and the position in the replica's file."""
     slots = witness_file(lab).read_bytes() if witness_file(lab).exists() else b""
-    return max((struct.unpack_from("<Q16xQ", slots, at + 24) for at in (0, 4096) if len(slots) > at),
+    return max((struct.unpack_from("<Q16xQ", slots, at + 24) for at in range(0, len(slots), 4096)),
                default=(0, 0))
 
 
@@ -215,6 +217,64 @@ def test_they_lose_nothing_that_no_witness_outlived(lab):
     balance = lab.read(5, "balance")[1]
     with open_bug("K990"):
         assert balance == b"0"
+
+
+def test_a_witness_whose_disk_is_slow_forgets_nothing_in_a_crash(start_lab):
+    lab = start_lab(5, "--machine-faults", settings=BRISK)
+    put_witnessed(lab, 1)
+    lab.run("disk", 5, "--sync-delay", "60s")
+    for amount in range(2, 5):  # By the second, a sync is under way.
+        before = saved_mark(lab)
+        put_witnessed(lab, amount)
+        assert saved_mark(lab) > before
+    lab.run("kill", 5)
+
+
+def test_a_witness_is_heard_by_voters_from_before_a_change_of_key(start_lab, tmp_path):
+    lab = start_lab(5, settings=BRISK)
+    deposit(lab, [1000])
+    key = Path(lab.status()["key_file"])
+    old_key = shutil.copy(key, tmp_path / "old.key")
+    lab.run("stop", "voters")
+    copies = copy_folders(lab, VOTERS, tmp_path)
+    for verb in ("start", "wait"):
+        lab.run(verb, "all")
+    tidecast("keygen", tmp_path / "new.key")
+    old, new = key.read_text(), (tmp_path / "new.key").read_text()
+    for reloads, keys in enumerate((old + new, new + old, new), 1):
+        key.write_text(keys)
+        for node in range(6):
+            os.kill(lab.node(node)["pid"], signal.SIGHUP)
+        eventually(lambda: all(lab.info(node)["reloads"] == reloads for node in range(6)))
+    put_witnessed(lab, 0)
+    lab.run("kill", "voters")
+    put_back(lab, copies)
+    lab.run("start", "voters", "--set", f"key_file={old_key}")
+    eventually(lambda: any("will not lead" in lab.log(voter) for voter in VOTERS))
+    assert not any(lab.info(voter)["primary"] for voter in VOTERS)
+    eventually(lambda: "node 5 names this cluster, but has another key" in lab.info(0)["membership"])
+
+
+def test_the_manuals_way_back_to_a_copy_gives_no_number_out_again(start_lab, tmp_path):
+    lab = start_lab(5, settings=BRISK)
+    deposit(lab, [1000])
+    lab.run("stop", "all")
+    copies = copy_folders(lab, [0], tmp_path)
+    for verb in ("start", "wait"):
+        lab.run(verb, "all")
+    lost = deposit(lab, [9_000_000])[-1]
+    book = lab.info(5)["book_id"]
+    lab.run("stop", "all")
+    folders = lose_voters(lab, tmp_path / "aside")
+    shutil.move(copies[0], folders[0])
+    tidecast("recover", "--accept-loss", "--data", folders[0], "--node", 0, "--replicas", 5, "--lost", "1-5",
+             "--none-was-replaced", "--no-other-site")
+    start_voters(lab, folders)
+    lab.run("wait", "all")
+    assert lab.read(5, "balance")[1] == b"1000"
+    assert eventually(lambda: lab.client().call("PUT", "halt", "yes")) > lost
+    with pytest.raises(ReplyError, match="DISCARDED"):
+        lab.client(5, patience=10).call("READAFTER", f"{book}:{lost}", "balance")
 
 
 def make_a_folder(file):

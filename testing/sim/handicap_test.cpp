@@ -88,6 +88,35 @@ TEST_P(Handicap, ClientsCallTheRoleBackOnlyToAVoterWhosePortWasInDoubt) {
   EXPECT_LE(handovers(), 2U);
 }
 
+class WrongDate : public Directed {
+ protected:
+  void SetUp() override {
+    scenario.timers.lasting_handicap = 20 * kTimeout;
+    scenario.has_true_dates = true;
+    start();
+  }
+  std::uint64_t handovers() { return cluster().sum_over_voters(&replication::Counters::health_handovers); }
+};
+
+TEST_F(WrongDate, APrimaryGivesWayOnceToAVoterOfTheMajority) {
+  machine(0).date_error = machine(1).date_error = 300ms;
+  run(300);
+  EXPECT_GE(cluster().primary()->node, 2);
+  EXPECT_EQ(handovers(), 1U);
+  for (NodeId voter = 0; voter < kVoters; voter++)
+    EXPECT_EQ(process(voter).peer().is_date_disputed(), voter < 2);
+  machine(0).date_error = {};
+  run(20);
+  EXPECT_FALSE(process(0).peer().is_date_disputed());
+}
+
+TEST_F(WrongDate, WithNoMajorityNothingMovesAndEachSaysSo) {
+  for (NodeId voter = 0; voter < kVoters; voter++) machine(voter).date_error = voter / 2 * 1s;
+  run(300);
+  EXPECT_EQ(handovers(), 0U);
+  for (NodeId voter = 0; voter < kVoters; voter++) EXPECT_TRUE(process(voter).peer().is_date_disputed());
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, RareBeacons, testing::Values(Fault::certificate));
 INSTANTIATE_TEST_SUITE_P(Each, Handicap, testing::Values(Fault::certificate, Fault::client_port));
 

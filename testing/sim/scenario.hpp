@@ -55,6 +55,7 @@ struct Scenario {
   std::vector<Event> faults;                  // A fault that is listed twice is drawn twice as often.
   std::array<double, kMoments> aim_chance{};  // That each kind of moment draws a fault.
   double stifle_chance = 0;                   // That a candidate can open no epoch for a while.
+  bool has_true_dates = false;                // Otherwise the calendar runs fast, and voters tell no dates.
   bool has_crashes = false;                   // Half of the kills spare the sentry, which tells the others.
 
   // `replicas` counts every node but the primary.

@@ -87,6 +87,20 @@ TEST_F(VotersWord, ConfirmsReadsThatBeginInTheSilence) {
   }
 }
 
+TEST_F(VotersWord, ANodeCanBeginToConfirmReadsWhileItRuns) {
+  start_serving();
+  for (const NodeId node : {NodeId{0}, NodeId{1}, kReplica}) {
+    process(node).peer().confirm_reads();
+    const table::Header& header = process(node).table().view().header();
+    for (int read = 0; read < 20; read++) {
+      const Instant began = process(node).clock().now();
+      EXPECT_FALSE(header.confirms(began));
+      run_until([&] { return header.confirms(began); });
+    }
+  }
+  trial->settle();
+}
+
 TEST_F(VotersWord, LastsFor25msAndNoLonger) {
   start_serving();
   kill(0);

@@ -16,6 +16,11 @@ struct Rejections {
   std::uint64_t unauthentic = 0;    // Damaged, or from another cluster.
   std::uint64_t replayed = 0;       // Seen before, or too old to tell.
   std::uint8_t last_version = 0;    // Of the last `other_version`.
+  // The last plain replica that named this node's cluster under an unknown key, and how often in a row one
+  // key was so named. Nothing vouches for either.
+  NodeId other_key_sender = 0;
+  std::uint16_t other_key = 0;
+  std::uint64_t other_key_frames = 0;
 };
 
 // Seals one incarnation's frames and opens everyone else's. One thread only.
@@ -29,6 +34,8 @@ class Envelope {
 
   // Counters go on, and so do the replay windows: a change of key makes no frame new again.
   void set_keys(const Keyring& keys);
+  // Seals with that Message::former_key, until it is called with none.
+  void use_former_key(std::optional<std::uint16_t> id);
   void set_source(std::size_t side, const Mac& mac);
   // A multicast address, in place of the broadcast address.
   void set_group(const Mac& group);

@@ -28,8 +28,8 @@ struct Node : Envelope {
   }
   Mac route_to(NodeId to) { return load<Header>(frame(to).data()).destination; }
   std::uint64_t rejected() const {
-    const auto [malformed, other_version, unauthentic, replayed, last_version] = rejections();
-    return malformed + other_version + unauthentic + replayed;
+    const Rejections& counts = rejections();
+    return counts.malformed + counts.other_version + counts.unauthentic + counts.replayed;
   }
 
   NodeId id;
@@ -43,6 +43,31 @@ class EnvelopeTest : public testing::Test {
 
 std::string body_of(const std::optional<Message>& message) {
   return std::string(to_text(message.value().head_bytes)).append(to_text(message->tail()));
+}
+
+TEST_F(EnvelopeTest, AFormerKeyOpensOnlyVoteRequestsAndOnlyOnAPlainReplica) {
+  Node replica{kVoters, 120, Keyring{{kOldKey}}.for_replicas()};
+  for (Node* node : {&sender, &receiver, &replica}) node->set_affiliation({.cluster = {9}});
+  const auto first = load<Header>(replica.frame(0).data());
+  receiver.set_keys({{kNewKey}});
+  replica.set_keys(Keyring{{kNewKey}}.for_replicas());
+  Buffer request(frame_size(0, 4));
+  sender.seal(kEveryone, Kind::vote_request, to_bytes("call"), {}, request);
+  EXPECT_FALSE(receiver.open(request));
+  EXPECT_FALSE(replica.open(sender.frame()));
+  EXPECT_FALSE(sender.open(replica.frame()));
+  EXPECT_EQ(sender.rejections().other_key_sender, kVoters);
+
+  const std::optional<std::uint16_t> former = replica.open(request).value().former_key;
+  ASSERT_TRUE(former);
+  replica.use_former_key(former);
+  const Buffer objection = replica.frame(0);
+  EXPECT_GT(load<Header>(objection.data()).counter, first.counter);
+  EXPECT_TRUE(sender.open(objection));
+  replica.use_former_key({});
+  EXPECT_TRUE(receiver.open(replica.frame()));
+  request[sizeof(Header)] ^= std::byte{1};
+  EXPECT_FALSE(replica.open(request));
 }
 
 TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {

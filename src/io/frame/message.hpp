@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/bytes.hpp"
 #include "frame/header.hpp"
@@ -42,6 +43,9 @@ struct Message {
   Incarnation incarnation;
   Affiliation affiliation;
   Bytes head_bytes, tail_bytes;
+  // A plain replica also opens a vote request under a key that it has given up, since voters that were rolled
+  // back have no other. Such a message is not to be believed, and may be a repeat.
+  std::optional<std::uint16_t> former_key;
 };
 
 }  // namespace tidecast::frame

@@ -25,7 +25,7 @@ void Handicaps::judge(Instant now) {
     callers += access.reaches >> node & 1;  // Its own bit says that clients or an operator have reached it.
     callers += access.has_clients;
     voters_[node].handicap = {access.has_bad_certificate != 0, std::max(kCallers - callers, 0),
-                              access.lacks_other_site != 0};
+                              wrong_dates_[node], access.lacks_other_site != 0};
   }
   // The clients may have been left with one voter, which gave way while they were idle.
   bool is_one_called_back = false, is_rest_called = false;

@@ -13,7 +13,8 @@ class Handicaps {
   // The gravest first.
   struct Handicap {
     bool has_bad_certificate = false;
-    int lacking_callers = 0;  // Of the other voters that should reach its client port.
+    int lacking_callers = 0;      // Of the other voters that should reach its client port.
+    bool has_wrong_date = false;  // So it would fail every RECENT.
     bool lacks_other_site = false;
     auto operator<=>(const Handicap&) const = default;
   };
@@ -23,6 +24,9 @@ class Handicaps {
 
   // For this voter's own beacons too, at each of which it judges afresh.
   void on_beacon(Instant now, NodeId voter, const Access& access);
+
+  // As this voter finds them.
+  void set_wrong_dates(const std::array<bool, kVoters>& wrong) { wrong_dates_ = wrong; }
 
   Handicap of(NodeId voter) const { return voters_[voter].handicap; }
   // Of that voter's handicap with this one's. They are equal until a difference has lasted.
@@ -49,6 +53,7 @@ class Handicaps {
   NodeId own_;
   Duration life_, lasting_;
   std::array<Voter, kVoters> voters_;
+  std::array<bool, kVoters> wrong_dates_{};
   std::optional<Instant> unreached_since_;
 };
 

@@ -19,6 +19,10 @@ class DateCheck {
   // The lead of this node's date. Empty unless it and those that agree are a majority of the voters, or while
   // it is before a date that they have agreed on. Call it now and then, so that it knows of those.
   std::optional<Duration> trusted_lead(Instant now, std::int64_t unix_ns);
+  // For each voter, whether too few agree with its date. One that was not measured counts as this voter does.
+  std::array<bool, kVoters> outliers(Instant now, std::int64_t unix_ns) const;
+  // Whether it has measured enough others to tell.
+  bool has_evidence(Instant now) const;
 
  private:
   struct Sent {
@@ -29,6 +33,9 @@ class DateCheck {
     Duration lead{};
     Instant when = Instant::min();
   };
+
+  // Of the other voters.
+  std::size_t agreeing_with(Instant now, Duration lead) const;
 
   Sent beacon_;
   std::array<Heard, kVoters> voters_;

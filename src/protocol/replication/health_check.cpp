@@ -53,6 +53,19 @@ writes::Date HealthCheck::date(Instant now) {
   return lead ? writes::Date{Clock::now, *lead} : writes::Date{};
 }
 
+void HealthCheck::check_date(Instant now) {
+  const std::int64_t unix_ns = context_.host.unix_ns();
+  const bool is_doubted = !dates_.trusted_lead(now, unix_ns) && dates_.has_evidence(now);
+  date_doubted_ = is_doubted ? std::min(date_doubted_, now) : Instant::max();
+  context_.handicaps.set_wrong_dates(dates_.outliers(now, unix_ns));
+  const bool is_disputed = now - context_.timers().lasting_handicap >= date_doubted_;
+  if (std::exchange(is_date_disputed_, is_disputed) || !is_disputed) return;
+  context_.note(
+      Host::Level::warning,
+      "this voter's date is not that of two others, or is before one that they had agreed on, so it "
+      "fails every RECENT while it leads");
+}
+
 void HealthCheck::on_report(Instant now, const Report& report, Primary& primary) {
   if (report.hearing.mtu != 0 && (frame_mtu_ == 0 || report.hearing.mtu < frame_mtu_))
     fit_frames(now, primary);
@@ -131,7 +144,7 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   if (!role.is_member) return;
   trial_commits_.on_sent(number);
   dates_.on_beacon_sent(now, number);
-  dates_.trusted_lead(now, context_.host.unix_ns());
+  check_date(now);
   if (role.primary) wait_.lead(now, role.epoch);
   if (role.heard) roll_.recount(now - context_.timers().report_life());
   beacons_sent_++;

@@ -62,6 +62,8 @@ class HealthCheck {
   std::uint64_t last_pace() const { return last_pace_.second; }
   // For a batch that reads it.
   writes::Date date(Instant now);
+  // That has long given none, although other voters have told their dates.
+  bool is_date_disputed() const { return is_date_disputed_; }
   Instant last_beacon(NodeId voter) const { return voters_[voter].when; }
   const health::Beacon& beacon_of(NodeId voter) const { return voters_[voter].beacon; }
   health::Hearing hearing() const { return listener_.hearing(); }
@@ -92,6 +94,7 @@ class HealthCheck {
     return std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
   }
   void note_pace(const health::Beacon& primarys);
+  void check_date(Instant now);
   void try_sizes();
   void fit_frames(Instant now, Primary& primary);
   void hear_pleas(Instant now, Primary& primary);
@@ -105,6 +108,8 @@ class HealthCheck {
   Duration last_checkpoint_sync_{};
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
   DateCheck dates_;
+  Instant date_doubted_ = Instant::max();  // Since when.
+  bool is_date_disputed_ = false;
   health::RefusalMeter refusals_;
   Instant last_served_ = Instant::min();
   health::Roll& roll_ = context_.roll;

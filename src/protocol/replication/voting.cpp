@@ -69,14 +69,21 @@ election::Standing Voting::standing(Instant now, Lead lead) const {
           !is_led && membership_.stage() == frame::Stage::member && !last_call_.has_passed(now, log.end())};
 }
 
-void Voting::answer_last_call(const frame::Message& message) {
+bool Voting::knows_more_than(const frame::Message& message) const {
   const auto request = message.head<election::VoteRequest>();
   const log::Witness& witness = context_.witness;
-  if (message.affiliation.cluster != witness.cluster || !witness.is_beyond(request.last_epoch, request.end))
-    return;
-  if (request.call == election::Call::refused) context_.on_finding(log::Witness::Finding::lacks);
-  if (request.call != election::Call::last) return;
-  context_.send(message.sender, frame::Kind::vote, election::Vote{}, bytes_of(objection()));
+  return message.affiliation.cluster == witness.cluster && witness.is_beyond(request.last_epoch, request.end);
+}
+
+void Voting::object_to(const frame::Message& message) {
+  if (message.head<election::VoteRequest>().call == election::Call::last && knows_more_than(message))
+    context_.send(message.sender, frame::Kind::vote, election::Vote{}, bytes_of(objection()));
+}
+
+void Voting::answer_last_call(const frame::Message& message) {
+  if (message.head<election::VoteRequest>().call == election::Call::refused && knows_more_than(message))
+    context_.on_finding(log::Witness::Finding::lacks);
+  object_to(message);
 }
 
 void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& message) {

@@ -55,6 +55,8 @@ class Voting {
 
   // On any node.
   void answer_last_call(const frame::Message& message);
+  // The same, but it learns nothing from the request.
+  void object_to(const frame::Message& message);
   // After observe().
   void on_vote_request(Instant now, Lead lead, const frame::Message& message);
   void on_vote(Instant now, Lead lead, const frame::Message& message);
@@ -78,6 +80,7 @@ class Voting {
   const Log& log() const { return context_.log; }
   log::Promise promise() const { return membership_.stamp(elector_.promise()); }
   bool has_new_replicas() const { return health_.replicas().size() != saved_replicas_.size(); }
+  bool knows_more_than(const frame::Message& message) const;
   Duration wait_for_room() const;
   election::Standing standing(Instant now, Lead lead) const;
   void request_votes(Instant now, election::VoteRequest request);

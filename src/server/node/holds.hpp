@@ -1,6 +1,8 @@
 // Whether a node can tell that its machine was held, as a hypervisor does to pause, migrate or restore it.
 #pragma once
 
+#include <thread>
+
 #include "config/config.hpp"
 
 namespace tidecast::node {
@@ -19,6 +21,21 @@ struct HoldSignals {
   std::string lack() const;
   // Throws if a hold could make a node with these settings serve an old read.
   void require_enough_for(const config::Config& config) const;
+};
+
+// A guest's kernel leaves the TSC by itself if it finds a skew. This looks out for that, if the node's
+// settings count on the TSC.
+class ClockSourceWatch {
+ public:
+  static constexpr Duration kLookEvery = 100ms;
+
+  explicit ClockSourceWatch(const config::Config& config);
+  // Any thread. It stays so.
+  bool has_left_tsc() const { return has_left_tsc_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<bool> has_left_tsc_{false};
+  std::jthread thread_;
 };
 
 }  // namespace tidecast::node

@@ -8,6 +8,7 @@
 #include "link/network.hpp"
 #include "log/stamper.hpp"
 #include "node/disk_probe.hpp"
+#include "node/holds.hpp"
 #include "node/kept_table.hpp"
 #include "node/long_task.hpp"
 #include "node/table_file.hpp"
@@ -59,6 +60,8 @@ class Machine final : public replication::Host {
   const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
   // When it last ignored a frame as unauthentic, and one of another version.
   const std::array<Instant, 2>& last_ignored() const { return last_ignored_; }
+  // For `status`, about a witness that this voter cannot hear.
+  std::optional<std::string> warning(Instant now) const;
 
   // Any thread.
   Incarnation incarnation() const { return incarnation_; }
@@ -147,6 +150,7 @@ class Machine final : public replication::Host {
   const config::Config& config_;
   const Fd vmclock_device_;
   const table::Vmclock vmclock_ = vmclock_device_ ? table::Vmclock(vmclock_device_) : table::Vmclock();
+  const ClockSourceWatch clock_source_{config_};
   const Incarnation incarnation_;
   const OnVoters on_voters_;
   const transfer::Options transfer_options_;
@@ -157,7 +161,9 @@ class Machine final : public replication::Host {
   std::uint64_t other_version_frames_ = 0;
   frame::Rejections rejected_;  // As of `last_ignored_`.
   std::array<Instant, 2> last_ignored_{};
+  Instant other_key_heard_ = Instant::min();
   std::uint8_t dead_networks_ = 0;
+  bool is_date_disputed_ = false;
 
   std::optional<KeptTable> kept_;  // From the last run, until the peer is made.
   table::Table table_;

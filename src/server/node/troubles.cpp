@@ -27,6 +27,10 @@ std::string describe_troubles(std::uint32_t bits) {
       R"(it cannot tell whether the voters lack acknowledged records: see "Old copies of folders" in guide/backup.md)",
       "its table's file system has no room to keep the table at a clean stop",
       "its disk is full, so it confirms no write",
+      "its clock source is no longer tsc, so it confirms each read, and needs `timers.confirm_reads` to "
+      "start again",
+      "its date is not that of two other voters, so it fails every RECENT while it leads: set the hosts' "
+      "clocks",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

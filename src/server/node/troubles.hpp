@@ -28,6 +28,8 @@ enum class Trouble : std::uint8_t {
   witness_forgotten,
   no_room_to_keep,
   disk_full,
+  left_tsc,
+  date_disputed,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

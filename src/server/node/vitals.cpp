@@ -50,6 +50,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"log_paused", static_cast<std::uint64_t>((report.troubles & bit(Trouble::log_paused)) != 0)},
           {"disk_failed", static_cast<std::uint64_t>((report.troubles & bit(Trouble::disk_failed)) != 0)},
           {"disk_full", static_cast<std::uint64_t>((report.troubles & bit(Trouble::disk_full)) != 0)},
+          {"date_disputed", static_cast<std::uint64_t>((report.troubles & bit(Trouble::date_disputed)) != 0)},
           {"keys", report.keys},
           {"memory_used", report.memory_used},
           {"memory_reserved", report.memory},
@@ -99,7 +100,8 @@ resp::Fields describe(const site::Status& status) {
   resp::Fields fields{{"site_confirmed_seq", status.confirmed.value},
                       {"site_needed_capacity", status.needed_capacity},
                       {"site_differs", std::uint64_t{status.differs}},
-                      {"site_stranded", std::uint64_t{status.is_stranded}}};
+                      {"site_stranded", std::uint64_t{status.is_stranded}},
+                      {"site_copy_ahead_seq", status.copy_ahead_to.value}};
   if (!status.other) return fields;
   add(fields, {{"site_heard", to_string(status.other->cluster)},
                {"site_silence_ms", static_cast<std::uint64_t>(status.other->silence / 1ms)},
@@ -130,6 +132,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   closed = peer.closed();
   sites = peer.site() ? std::optional(peer.site()->status(now)) : std::nullopt;
   membership = peer.warnings(now);
+  if (auto warning = machine.warning(now)) membership.push_back(std::move(*warning));
   capacity = peer.capacity();
   format = peer.format();
   ceiling = table.ceiling();
