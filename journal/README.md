@@ -218,6 +218,7 @@ The line under its title says whether it is fixed, open, or a [limit of the faul
 | [outside-check-of-last-losses.md](outside-check-of-last-losses.md) | Do the fixes to the last losses of 0.6.0 hold, and what was not tried? |
 | [outside-check-of-0.9.0-fields.md](outside-check-of-0.9.0-fields.md) | Do layouts, tickets and the Python binding hold, and are the changed tests as strict? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
+| [two-histories.md](two-histories.md) | How does a consumer notice that the voters have given a number out again? |
 | [two-sites-apart.md](two-sites-apart.md) | On separate machines, does a switch, a promotion or a rolling upgrade lose a confirmed write? |
 | [where-the-time-goes.md](where-the-time-goes.md) | How far is each phase of the full-size job from the hardware's limit, and why? |
 | [full-size.md](full-size.md) | What does 0.9.0 do with 64 followers of 30 million keys, beside 0.8.0? |

@@ -5,6 +5,7 @@ import shutil
 import signal
 import struct
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,9 +14,10 @@ from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS
 from harness import eventually, open_bug, tidecast
 from operating import BRISK, status
 from resp_client import ReplyError
+from test_archive import Archiver, changes
 from test_fallback import open_reader
 from test_restore import deposit, lose_voters, start_voters
-from tidecast import Refused
+from tidecast import Client, Refused
 
 
 def copy_folders(lab, voters, tmp_path):
@@ -275,6 +277,50 @@ def test_the_manuals_way_back_to_a_copy_gives_no_number_out_again(start_lab, tmp
     assert eventually(lambda: lab.client().call("PUT", "halt", "yes")) > lost
     with pytest.raises(ReplyError, match="DISCARDED"):
         lab.client(5, patience=10).call("READAFTER", f"{book}:{lost}", "balance")
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["waiting", "restarted"])
+def test_consumers_that_hold_a_lost_write_notice_that_its_number_is_used_again(start_lab, tmp_path, restarts):
+    def mirrored():
+        with suppress(Refused):
+            return mirror.read("balance", "halt").values
+
+    lab, archive, saved = start_lab(5, settings=BRISK), tmp_path / "archive", tmp_path / "saved"
+    deposit(lab, [1000])
+    lab.run("stop", "all")
+    copies = copy_folders(lab, VOTERS, tmp_path)
+    for verb in ("start", "wait"):
+        lab.run(verb, "all")
+    servers = [lab.address(node) for node in range(6)]
+    with Archiver(lab, archive) as archiver, Client(servers).mirror(["balance", "halt"], staleness=5) as mirror:
+        lost = deposit(lab, [9_000_000])[-1]
+        eventually(lambda: mirrored() == [b"9000000", None])
+        with Client(servers).mirror("balance", staleness=5, file=saved) as other:
+            other.save()
+        written = archiver.reach(lost)["archived_time"]
+        if restarts:  # With an archive whose last record has no number.
+            eventually(lambda: lab.client().call("HANDOVER") >= 0)
+            eventually(lambda: archiver.reach(lost)["archived_time"] != written)
+            archiver.process.kill()
+        lab.run("kill", "all")
+        put_back(lab, copies)
+        Path(lab.node(5)["table"]).unlink(missing_ok=True)
+        witness_file(lab).unlink()
+        for verb in ("start", "wait"):
+            lab.run(verb, "all")
+        if restarts:
+            eventually(lambda: lab.client().call("HANDOVER") >= 0)
+        else:  # Its number has yet to be used.
+            archiver.process.communicate(timeout=60)
+            assert archiver.process.returncode == 1
+        assert eventually(lambda: lab.client().call("PUT", "halt", "yes")) == lost
+        lab.client().call("PUT", "later", 1)
+        eventually(lambda: mirrored() == [b"1000", b"yes"])
+    with Client(servers).mirror("balance", staleness=5, file=saved) as other:
+        assert eventually(lambda: other.read("balance").values) == [b"1000"]
+    again = tidecast("archive", archive, "--server", lab.address(0), check=False, timeout=60)
+    assert again.returncode == 1 and "old copies of their folders" in again.stderr
+    assert "later" not in json.dumps(changes("--log", archive, "--from", lost))
 
 
 def make_a_folder(file):

@@ -43,6 +43,7 @@ struct Identity {
   std::string primary{};  // That one's address, if it knew it.
   bool is_primary = false;
   bool is_serving = false;
+  bool checks_times = false;  // Its CHANGES takes TIME.
   Instant heard{};
 
   bool is_voter() const { return number < kVoters; }

@@ -159,6 +159,8 @@ void Feed::ask(std::string_view cursor) {
   if (options_.imports) words.emplace_back("IMPORTS");
   for (const std::string& prefix : options_.prefixes) words.insert(words.end(), {"PREFIX", prefix});
   Link& link = *link_;
+  const std::string time = std::to_string(link.cluster == time_.cluster ? time_.unix_us : 0);
+  if (link.connection.identity().checks_times) words.insert(words.end(), {"TIME", time});
   const Instant now = Clock::now();
   if (options_.finds_voters) link.checkup.queue_if_due(link.connection, link.sent.size(), now);
   link.connection.queue_words(words);
@@ -215,6 +217,8 @@ Bytes Feed::accept(const Reply& reply) {
   link.connection.send();  // If this throws, the cursor has not moved.
 
   const bool has_moved = std::exchange(cursor_, *cursor) != *cursor;
+  const auto time = reply.items.size() > 3 ? parse_whole<std::int64_t>(reply.items[3].value_or("")) : 0;
+  if (has_moved || time > 0) time_ = {link.cluster, time.value_or(0)};
   start_.clear();
   epoch_ = std::max(epoch_, link.epoch);
   prove(asked, newest);
@@ -274,6 +278,8 @@ void Feed::on_error(const Reply& reply) {
     round_.on_other_book(server, node, trouble_);
   } else if (code == "DISCARDED") {
     throw FeedBroken(FeedBroken::Cause::discarded, number, text);
+  } else if (code == "OTHERHISTORY") {
+    throw FeedBroken(FeedBroken::Cause::other_history, number, text);
   } else if (code == "GONE") {
     round_.on_gone(server, node, number);
   } else if (may_pass) {

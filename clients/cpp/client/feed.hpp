@@ -6,6 +6,7 @@
 #include "base/feed_format.hpp"
 #include "base/formats.hpp"
 #include "client/checkup.hpp"
+#include "client/cursor_time.hpp"
 #include "client/rota.hpp"
 #include "client/round.hpp"
 
@@ -26,12 +27,13 @@ struct FeedOptions {
   // It costs six round trips, and is needless if the cluster was given every voter.
   bool finds_voters = true;
   Format format = kNewestFormat;  // The newest of the raw records that it takes.
+  CursorTime time{};              // Of the cursor that it starts from.
 };
 
 // The feed cannot go on from its cursor, now or later.
 class FeedBroken : public Error {
  public:
-  enum class Cause { gone, discarded, other_book };
+  enum class Cause { gone, discarded, other_book, other_history };
 
   FeedBroken(Cause why, Sequence at, const std::string& text) : Error(text), cause(why), number(at) {}
 
@@ -55,6 +57,7 @@ class Feed {
 
   // After all that next() has given. Once that has given anything, the cursor's own write is acknowledged.
   const Cursor& cursor() const { return cursor_; }
+  const CursorTime& time() const { return time_; }
   // The cursor covers all that a read would have seen which began at that time.
   Instant fresh_as_of() const { return fresh_as_of_; }
   // Why the last node was left or passed over.
@@ -75,6 +78,7 @@ class Feed {
     std::deque<Instant> sent{};   // Of the requests in flight.
     Checkup checkup{};
     Epoch epoch{connection.identity().epoch};
+    ClusterId cluster = parse_cluster_id(connection.identity().cluster).value_or(ClusterId{});
     Instant began = Clock::now();
     bool has_served = false;
   };
@@ -106,6 +110,7 @@ class Feed {
   const FeedOptions options_;
   std::string start_;  // Until the first reply.
   Cursor cursor_;
+  CursorTime time_ = options_.time;
   Instant fresh_as_of_ = Instant::min();
   std::deque<Proof> proofs_;  // That the cursor has yet to reach.
   Epoch epoch_;

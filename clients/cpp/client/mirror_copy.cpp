@@ -61,8 +61,9 @@ void MirrorCopy::Edit::set_discards(std::string_view spans) {
   copy_.sure_through_ = {kMaxSequence};
 }
 
-void MirrorCopy::Edit::advance(const Cursor& cursor, Instant fresh_as_of) {
+void MirrorCopy::Edit::advance(const Cursor& cursor, Instant fresh_as_of, const CursorTime& time) {
   copy_.standing_.cursor = cursor;
+  copy_.standing_.time = time;
   copy_.gate_.publish(cursor.sequence.value);
   // Most writes leave it as it is, and then readers keep their copies of its line.
   if (copy_.fresh_as_of_.load(std::memory_order_relaxed) != fresh_as_of)

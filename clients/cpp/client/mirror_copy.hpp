@@ -41,7 +41,7 @@ class MirrorCopy {
     // Until set_discards(), it cannot tell whether the numbers after that one were discarded.
     void doubt_after(Sequence number);
     void set_discards(std::string_view spans);
-    void advance(const Cursor& cursor, Instant fresh_as_of);
+    void advance(const Cursor& cursor, Instant fresh_as_of, const CursorTime& time = {});
 
    private:
     MirrorCopy& copy_;

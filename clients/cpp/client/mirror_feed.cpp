@@ -45,7 +45,7 @@ MirrorFeed::MirrorFeed(Origin origin, MirrorCopy& copy, Round::Proof least_proof
 bool MirrorFeed::start_from_file(const std::optional<Cursor>& cursor) {
   std::optional<MirrorImage> image = load_mirror(copy_.file(), copy_.prefixes());
   if (!image) return false;
-  const auto [saved, unchanged_since] = image->standing;
+  const auto [saved, unchanged_since, time] = image->standing;
   const Cursor wanted = cursor.value_or(saved);
   const std::string file = copy_.file().string();
   if (wanted.book != saved.book) {
@@ -59,7 +59,9 @@ bool MirrorFeed::start_from_file(const std::optional<Cursor>& cursor) {
   }
   try {
     if (wanted.sequence > saved.sequence) const WriteStream vouched(origin_, wanted, options_);
-    install(std::move(*image), std::make_unique<WriteStream>(origin_, saved, options_));
+    FeedOptions resuming = options_;
+    resuming.time = time;
+    install(std::move(*image), std::make_unique<WriteStream>(origin_, saved, resuming));
     while (stream_->cursor().sequence < wanted.sequence) {
       const Event<Change>* const write = peek(Deadline());
       if (!write) continue;
@@ -138,7 +140,7 @@ void MirrorFeed::install(MirrorImage image, std::unique_ptr<WriteStream> stream)
   failure_ = nullptr;
   const std::unique_ptr<ValueMap> old = MirrorCopy::Edit(copy_).replace(std::move(image));
   watch_discards();
-  MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of());
+  MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of(), stream_->time());
 }
 
 // Before any write of a reply is applied. Only one that moves the cursor a long way can have passed a
@@ -169,7 +171,7 @@ const Event<Change>* MirrorFeed::peek(const Deadline& deadline) {
   const Event<Change>* const write = stream_->peek(deadline);
   watch_discards();
   if (write) return write;
-  MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of());
+  MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of(), stream_->time());
   // Under a bound too tight for the node to hold a request, the waiting is done here.
   if (options_.wait == 0s) std::this_thread::sleep_for(std::min(copy_.staleness() / 8, deadline.left()));
   return nullptr;
@@ -210,7 +212,7 @@ void MirrorFeed::apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto 
   const auto is_shown = [&](const Change& change) { return copy_.prefixes().cover(change.key); };
   edit.finish_write({std::ranges::any_of(write.changes, is_shown) ? write.sequence.value : 0});
   stream_->pop();
-  edit.advance(stream_->cursor(), stream_->fresh_as_of());
+  edit.advance(stream_->cursor(), stream_->fresh_as_of(), stream_->time());
 } catch (...) {
   failure_ = std::current_exception();
   throw;

@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'M', 'I', 'R', 'R'};
-constexpr std::uint32_t kVersion = 5;
+constexpr std::uint32_t kVersion = 6, kVersionWithoutTime = 5;
 constexpr Duration kBetweenTries = 5ms, kLongestStall = 10s;  // Of waiting for another saver.
 
 class Checksum {
@@ -102,6 +102,7 @@ void write_mirror(const Sink& sink, const Prefixes& prefixes, const Contributor&
   append_end(tail, standing.cursor.sequence);
   append(tail, bytes_of(standing.cursor.book));
   append(tail, bytes_of(standing.unchanged_since));
+  append(tail, bytes_of(standing.time));
   summed(tail);
   sink(bytes_of(checksum.sum()));
 }
@@ -113,13 +114,15 @@ MirrorImage read_mirror(const Source& source, const Prefixes& prefixes) {
     checksum.add(bytes);
   };
   if (read_from<std::array<char, 8>>(summed) != kMagic) fail("it is not a saved mirror");
-  if (const auto version = read_from<std::uint32_t>(summed); version != kVersion)
+  const auto version = read_from<std::uint32_t>(summed);
+  if (version != kVersion && version != kVersionWithoutTime)
     fail("it is damaged, or of format {}, and this library reads format {}", version, kVersion);
   const std::vector<std::string> saved = read_prefixes(summed);
   MirrorImage image;
   image.standing.cursor.sequence = load_excerpt(summed, *image.values);
   image.standing.cursor.book = read_from<ClusterId>(summed);
   image.standing.unchanged_since = read_from<Sequence>(summed);
+  if (version == kVersion) image.standing.time = read_from<CursorTime>(summed);
   if (read_from<std::uint64_t>(source) != checksum.sum()) fail("it is damaged");
   if (saved != prefixes.all()) fail("it holds the prefixes {}, and not {}", saved, prefixes.all());
   return image;

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "client/cursor_time.hpp"
 #include "client/excerpt.hpp"
 #include "client/prefixes.hpp"
 
@@ -12,6 +13,7 @@ namespace tidecast::client {
 struct Standing {
   Cursor cursor;
   Sequence unchanged_since;
+  CursorTime time{};
 };
 
 struct MirrorImage {

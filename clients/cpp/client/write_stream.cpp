@@ -11,7 +11,7 @@ constexpr Duration kLastChance = 250ms;
 
 const char* word_for(FeedBroken::Cause cause) {
   using enum FeedBroken::Cause;
-  return cause == gone ? "gone" : cause == discarded ? "discarded" : "other_book";
+  return cause == gone ? "gone" : cause == other_book ? "other_book" : "discarded";
 }
 
 }  // namespace
@@ -20,7 +20,8 @@ WriteStream::WriteStream(Origin origin, const std::optional<Cursor>& start, cons
     : origin_(std::move(origin)),
       feed_(*origin_.cluster, start ? to_string(*start) : "NOW", options),
       most_silence_(origin_.timeout),
-      cursor_(start.value_or(Cursor{})) {
+      cursor_(start.value_or(Cursor{})),
+      time_(options.time) {
   while (!fetch(Deadline())) continue;
   most_silence_ += 2 * options.wait;  // Nodes hold every request but the first.
   first_server_ = feed_.server();
@@ -61,6 +62,7 @@ bool WriteStream::fetch(const Deadline& deadline) {
 
 void WriteStream::reach_end_of_reply() {
   cursor_ = feed_.cursor();
+  time_ = feed_.time();
   fresh_as_of_ = feed_.fresh_as_of();
 }
 

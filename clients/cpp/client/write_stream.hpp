@@ -51,7 +51,8 @@ class WriteStream {
   }
   // Moves past that write.
   void pop() {
-    cursor_.sequence = {reply_.writes[taken_++].sequence};
+    cursor_.sequence = {reply_.writes[taken_].sequence};
+    time_ = {feed_.time().cluster, reply_.writes[taken_++].unix_us};
     if (is_drained()) reach_end_of_reply();
   }
   // Whether peek() would have to ask a node.
@@ -59,8 +60,9 @@ class WriteStream {
   // Of the last reply, so also of writes that follow.
   std::span<const Change> changes() const { return reply_.changes; }
 
-  // These two cover only the writes that were popped.
+  // These three cover only the writes that were popped.
   const Cursor& cursor() const { return cursor_; }
+  const CursorTime& time() const { return time_; }
   Instant fresh_as_of() const { return fresh_as_of_; }
   bool has_failed() const { return failure_ != nullptr; }
   // Where the last reply ends, and the node that gave it.
@@ -81,6 +83,7 @@ class WriteStream {
   Unpacked reply_;
   std::size_t taken_ = 0;
   Cursor cursor_;
+  CursorTime time_;
   Instant fresh_as_of_ = Instant::min();
   Instant asked_at_{};
   std::string first_server_, server_;

@@ -188,6 +188,7 @@ void run_archive(const ArchiveOptions& options) {
                                                  : await_oldest_logged(contacts),
                      .follow = true,
                      .after = store.writer().resumes_after(),
+                     .numbered_unix_ns = store.writer().numbered_unix_ns(),
                      .cluster = id,
                      .gives_lost_writes = true,
                      .endures = true,

@@ -83,6 +83,7 @@ class Tail {
         take_(take),
         cluster_(options.cluster ? options.cluster : find_cluster(contacts)),
         last_(options.after),
+        numbered_unix_ns_(last_ && last_->count > 0 ? last_->unix_ns : options.numbered_unix_ns),
         next_(last_ ? last_->last().next() : std::max(options.from, Sequence{1})) {
     contacts->roster().stay_with(to_string(cluster_));
   }
@@ -109,6 +110,7 @@ class Tail {
       if (!options_.follow && !end && next_ == before &&
           (was_served || Clock::now() > served + kElectionWait))
         return std::nullopt;
+      if (Clock::now() > served + kElectionWait && is_beyond_the_end()) fail_as_other_history();
       if (Clock::now() < served + kPatience) continue;
       const std::string trouble = fmt::format("no voter gives write {}: {}", next_.value, feed_->trouble());
       if (!options_.endures) fail("{}", trouble);
@@ -137,9 +139,31 @@ class Tail {
     watched_.reset();
   }
 
+  // The voters would otherwise be waited for until they had given out that number again.
+  bool is_beyond_the_end() try {
+    if (!last_ || feed_->trouble().find("BEHIND") == std::string::npos || Clock::now() < next_doubt_)
+      return false;
+    next_doubt_ = Clock::now() + kElectionWait;
+    client::Connection primary = contacts_->connect_to_primary(next_doubt_);
+    const std::optional<End> end = ask_for_end(primary, false);
+    return end && end->sequence < last_->last() && parse_cluster_id(primary.cluster_id()) == cluster_;
+  } catch (const Error&) {
+    return false;
+  }
+
+  [[noreturn]] void fail_as_other_history() const {
+    fail(
+        "the voters lack write {} as it was read from them, so they have gone back to old copies of their "
+        "folders. Keep what was read, which may be the only copy of acknowledged writes, and see \"Old "
+        "copies "
+        "of folders\" in guide/backup.md",
+        next_.value - 1);
+  }
+
   void start_after(Sequence sequence) {
     client::FeedOptions feed{.raw = true, .in_flight = kInFlight};
     if (options_.endures && !may_start_later()) feed.waits_for_the_rest = options_.waits_for_the_rest;
+    if (last_ && sequence == last_->last()) feed.time = {cluster_, numbered_unix_ns_ / 1000};
     feed_.emplace(*contacts_, to_string(Cursor{book_, sequence}), feed);
   }
 
@@ -176,6 +200,8 @@ class Tail {
     return records;
   } catch (const client::FeedBroken& broken) {
     if (broken.cause == Cause::other_book && !learn_book()) throw;
+    if (broken.cause == Cause::other_history || (broken.cause == Cause::discarded && last_))
+      fail_as_other_history();
     if (broken.cause == Cause::gone) {
       if (!may_start_later() || broken.number > options_.latest_start)
         throw Trimmed(broken.what(), broken.number);
@@ -210,6 +236,8 @@ class Tail {
     if (last_ ? header.first() != next_ || header.previous_epoch < last_->epoch : header.first() > next_)
       fail("the voters' log does not go on from write {}", next_.value - 1);
     append(fresh_, {record.body.data() - sizeof header, header.size});
+    // After a gap, the time from before it is of another number.
+    if (header.count > 0 || !last_) numbered_unix_ns_ = header.count > 0 ? header.unix_ns : 0;
     last_ = header;
     next_ = header.last().next();
   }
@@ -220,12 +248,13 @@ class Tail {
   const ClusterId cluster_;
   ClusterId book_ = cluster_;
   std::optional<log::RecordHeader> last_;
+  std::int64_t numbered_unix_ns_;
   Sequence next_;
   std::optional<client::Feed> feed_;
   Buffer fresh_;
   bool was_served_ = false;
   std::optional<client::Connection> watched_;
-  Instant next_look_ = Instant::min();
+  Instant next_look_ = Instant::min(), next_doubt_ = Instant::min();
   std::optional<Yield> yield_;
 };
 

@@ -14,6 +14,8 @@ struct TailOptions {
   bool follow = false;
   // A record that was given earlier. The first one given now must follow it, and `from` is ignored.
   std::optional<log::RecordHeader> after;
+  // If that uses no number: the time of the last that did, or zero. It tells two histories apart.
+  std::int64_t numbered_unix_ns = 0;
   ClusterId cluster;  // Other clusters' voters are passed over. Default: the primary's.
   // At a site that has yielded, it also gives the writes that the promotion lost, and takes their end for the
   // newest. Otherwise it throws before them. To follow such a site past its end always throws.

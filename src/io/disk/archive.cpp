@@ -115,6 +115,7 @@ ArchiveWriter::ArchiveWriter(const fs::path& path, ClusterId cluster,
       survey_(prepare(folder_, cluster, earlier)),
       catalog_(folder_.directory(), survey_, {}),
       resumes_after_(last_record(catalog_)),
+      numbered_unix_ns_(last_numbered_time(catalog_)),
       writer_(catalog_, [this] { return add_segment(); }),
       label_(read_archive_label(path)) {
   for (const wal::Segment& segment : survey_.segments)

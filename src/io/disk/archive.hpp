@@ -46,6 +46,8 @@ class ArchiveWriter {
   ArchiveLabel label() const;
   // The newest record that it held when it was opened.
   const std::optional<log::RecordHeader>& resumes_after() const { return resumes_after_; }
+  // The time of the newest then that used a number, or zero.
+  std::int64_t numbered_unix_ns() const { return numbered_unix_ns_; }
   // Keeps those that are not empty in the label. Any thread.
   void note_voters(const std::array<Address, kVoters>& voters);
   // Whole records. Durable on return. One thread.
@@ -63,6 +65,7 @@ class ArchiveWriter {
   wal::Survey survey_;
   wal::Catalog catalog_;
   std::optional<log::RecordHeader> resumes_after_;
+  std::int64_t numbered_unix_ns_;
   wal::SegmentWriter writer_;
   wal::LastBatch last_batch_{folder_.directory()};
   mutable std::mutex mutex_;  // For what follows.

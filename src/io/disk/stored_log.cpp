@@ -65,6 +65,18 @@ std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
   return last;
 }
 
+std::int64_t last_numbered_time(wal::Catalog& catalog) {
+  const std::optional<log::RecordHeader> last = last_record(catalog);
+  const std::optional<Position> from = last ? wal::find_position(catalog, last->last()) : std::nullopt;
+  std::int64_t unix_ns = 0;
+  if (!from) return unix_ns;
+  visit_range(catalog, *from, catalog.summary().end, [&](const log::Record& record) {
+    if (record.header.count > 0) unix_ns = record.header.unix_ns;
+    return true;
+  });
+  return unix_ns;
+}
+
 Sequence last_committed(Contents& old) {
   // An earlier record may show more than the last, whose primary may have been new.
   const std::optional<log::RecordHeader> last = last_record(old.catalog);

@@ -20,6 +20,8 @@ void pass_idle_epochs(log::Point& point, const log::RecordHeader& next);
 
 // Empty if the log has none.
 std::optional<log::RecordHeader> last_record(wal::Catalog& catalog);
+// The time of the last record that uses a number, or zero.
+std::int64_t last_numbered_time(wal::Catalog& catalog);
 
 // The last number that a voter's log shows to be committed. A recovery calls all before it so.
 Sequence last_committed(Contents& old);

@@ -14,10 +14,11 @@ constexpr std::size_t kLeastOrder = 16 * 1024, kRoomPerOrderedByte = 2;
 
 void Consumer::begin(Request request, Instant now) {
   if (const auto* cursor = std::get_if<Cursor>(&request.start)) {
+    const std::int64_t unix_us = request.unix_us.value_or(0);
     // A raw cursor gets the records that use no number again.
-    const bool goes_on =
-        told_ && Cursor{told_->book, told_->place.after} == *cursor && !request.filter.is_raw();
-    if (!goes_on) told_ = {cursor->book, {cursor->sequence}};
+    const bool goes_on = told_ && Cursor{told_->book, told_->place.after} == *cursor &&
+                         !request.filter.is_raw() && (unix_us == 0 || unix_us == told_->place.unix_us);
+    if (!goes_on) told_ = {cursor->book, {.after = cursor->sequence, .unix_us = unix_us}};
   } else if (!std::holds_alternative<Request::Next>(request.start)) {
     told_.reset();
   } else if (!told_) {
@@ -52,6 +53,11 @@ void Consumer::give_up() {
   ticket_.reset();
   pending_.reset();
   ++desk_.service.counters().refusals;
+}
+
+std::optional<std::int64_t> Consumer::unix_us() const {
+  if (!pending_->request.unix_us) return std::nullopt;
+  return std::max<std::int64_t>(pending_->after_reply.unix_us, 0);
 }
 
 Cursor Consumer::finish() {

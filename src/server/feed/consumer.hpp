@@ -15,6 +15,8 @@ struct Request {
   std::variant<Cursor, Now, Next, Time> start;
   Filter filter;
   Duration wait{};
+  // If the client checks its history: what it was told of a Cursor's number, as in Place.
+  std::optional<std::int64_t> unix_us{};
 };
 
 // What the consumers of one client thread share.
@@ -70,6 +72,8 @@ class Consumer {
   void hold_back(const Moment& moment);
   // Returns the reply's cursor.
   Cursor finish();
+  // Before finish(): the time of that cursor's number, if the request has asked for it.
+  std::optional<std::int64_t> unix_us() const;
 
   // Its client will send no more, and may have gone.
   void stop_waiting() { pending_->request.wait = {}; }

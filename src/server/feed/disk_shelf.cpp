@@ -34,13 +34,17 @@ std::optional<Page> DiskShelf::read_on(const Order& order, Position end) try {
 
 std::optional<Page> DiskShelf::read_anew(const Order& order, Position end) {
   const Sequence wanted = order.place.after.next();
-  try {
-    if (auto cursor = disk_.read_from(wanted)) {
-      std::optional<Page> page = read({std::move(cursor)}, order, end);
-      if (!page || page->start().sequence < wanted) return page;
+  // The cursor's own record tells which history it is of, though the feed can go on without it.
+  const bool is_new = !order.place.is_sure && order.place.after != Sequence{};
+  for (Sequence first = is_new ? order.place.after : wanted; first <= wanted; first = first.next()) {
+    try {
+      if (auto cursor = disk_.read_from(first)) {
+        std::optional<Page> page = read({std::move(cursor)}, order, end);
+        if (page ? page->start().sequence < wanted : first == wanted) return page;
+      }
+    } catch (const wal::Trimmed&) {  // NOLINT(bugprone-empty-catch): as below.
+    } catch (const wal::Missing&) {  // NOLINT(bugprone-empty-catch): its segment went during the search.
     }
-  } catch (const wal::Trimmed&) {  // NOLINT(bugprone-empty-catch): as below.
-  } catch (const wal::Missing&) {  // NOLINT(bugprone-empty-catch): its segment went during the search.
   }
   if (const Sequence oldest = disk_.statistics().oldest; oldest > wanted) fail_as_gone(oldest);
   return std::nullopt;  // The folder is being made again.
@@ -58,7 +62,7 @@ std::optional<Page> DiskShelf::read(Reader reader, const Order& order, Position 
     if (!record) break;
     if (place.spot && reader.position() <= place.spot->position) continue;
     if (record->header.last() < place.after) {
-      passed = {reader.position(), record->header.last()};
+      passed = Spot{reader.position(), record->header.last()};
     } else {
       append(records, start.first(record->header.size));
     }

@@ -315,5 +315,42 @@ TEST(Loader, ServesThoseNearestToTheTailFirstButStarvesNobodyAndHoldsFewPages) {
   EXPECT_THAT(shelf.served, testing::ElementsAre(0, 19, 18, 1, 17, 16, 15, 2));
 }
 
+TEST_F(Feed, GivesTheTimeOfEachCursorAndRefusesItWithAnother) {
+  const auto ask_timed = [&](Consumer& asker, Start start, const Filter& filter, std::int64_t unix_us) {
+    asker.begin({start, filter, {}, unix_us}, now);
+    for (Consumer::Step step{};
+         (step = asker.advance({now, newest, "silent"}, 1)) != Consumer::Step::reply;) {
+      if (step == Consumer::Step::log || step == Consumer::Step::match) now += 20ms;
+      std::this_thread::yield();
+    }
+    const std::int64_t time = asker.unix_us().value();
+    return std::pair(asker.finish().sequence.value, time);
+  };
+  const auto time_of = [](std::uint64_t number) { return static_cast<std::int64_t>(100 + (number + 1) / 2); };
+  std::uint64_t written = 0;
+  log.acknowledge();
+  newest = Sequence{};
+  for (const Filter& filter : {keys(), keys({"a"}), keys({"none"}), Filter::raw()}) {
+    Consumer follower(desk);
+    std::uint64_t reached = ask_timed(follower, at(written), filter, 0).first;
+    const std::uint64_t first = written + 1;
+    for (int record = 0; record < 3; ++record) {
+      log.write({{"a", "a2"}, {record == 1 ? "b" : "a"}}, "v", 1000 * time_of(written += 2));
+      log.add(log::RecordKind::mark, {}, 0, 999'000);
+    }
+    log.acknowledge();
+    newest = Sequence{written};
+    while (reached < written) {
+      const auto [number, time] = ask_timed(follower, Request::Next{}, filter, 0);
+      EXPECT_EQ(time, time_of(reached = number));
+    }
+    for (std::uint64_t number = first; number <= written; ++number) {
+      EXPECT_NO_THROW(ask_timed(consumer, at(number), filter, time_of(number)));
+      EXPECT_THAT([&] { ask_timed(consumer, at(number), filter, 7); },
+                  testing::ThrowsMessage<Error>(StartsWith("OTHERHISTORY")));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidecast::feed

@@ -47,13 +47,13 @@ class Page::Indexer {
   std::uint32_t writes_ = 0;
 };
 
-Page::Page(Position position, Buffer bytes) : bytes_(std::move(bytes)) {
+Page::Page(Position position, Buffer bytes, std::int64_t start_unix_us) : bytes_(std::move(bytes)) {
   for (Bytes rest = bytes_; const auto record = log::take_intact_record(rest);) {
-    if (entries_.empty()) start_ = end_ = {position, record->header.previous};
+    if (entries_.empty()) start_ = end_ = {position, record->header.previous, start_unix_us};
     if (record->header.previous != end_.sequence)
       fail("this node's log does not go on from write {}", end_.sequence.value);
     entries_.push_back({*record, end_.position});
-    end_ = {end_.position + record->header.size, record->header.last()};
+    end_.pass(record->header);
   }
   if (entries_.empty()) fail("this node's log has no whole record at position {}", position.value);
 }

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/feed_format.hpp"
-#include "log/record.hpp"
+#include "log/point.hpp"
 #include "writes/changes.hpp"
 
 namespace tidecast::feed {
@@ -12,6 +12,14 @@ namespace tidecast::feed {
 struct Spot {
   Position position;
   Sequence sequence;
+  std::int64_t unix_us = 0;  // Of the record that holds that number. Zero if it is not known.
+
+  static Spot at(const log::Point& point) {
+    return {point.position, point.sequence, point.numbered_unix_ns / 1000};
+  }
+  void pass(const log::RecordHeader& next) {
+    *this = {position + next.size, next.last(), next.count > 0 ? next.unix_ns / 1000 : unix_us};
+  }
 };
 
 // The start of a key, padded with zeros. Nearly every prefix is refuted by comparing these.
@@ -45,7 +53,7 @@ class Page {
 
   explicit Page(Spot empty_at) : start_(empty_at), end_(empty_at) {}
   // Ignores a last record that is cut short. Throws if none is whole, or if they do not follow each other.
-  Page(Position position, Buffer bytes);
+  Page(Position position, Buffer bytes, std::int64_t start_unix_us = 0);
   Page(Page&&) = default;
   Page& operator=(Page&&) = default;
 

@@ -17,6 +17,18 @@ void check_kept(const log::RecordHeader& header, Sequence cursor) {
       header.previous.value, cursor.value);
 }
 
+// Voters that start from old copies of their folders give out numbers again, but not at the same times.
+void vouch_for(Place& place, std::int64_t unix_us) {
+  if (place.unix_us != 0 && unix_us != 0 && place.unix_us != unix_us) {
+    fail(
+        "OTHERHISTORY {} is another write here than the one that this cursor was given for: the voters have "
+        "gone back to old copies of their folders. See \"Old copies of folders\" in guide/backup.md",
+        place.after.value);
+  }
+  place.move_to(place.after, unix_us);
+  place.is_sure = true;
+}
+
 // A reply that ends inside a record leaves the next to find its place, which in a larger one takes an index.
 constexpr std::size_t kMostUnindexedBytes = 64 * 1024;
 
@@ -41,7 +53,7 @@ constexpr std::size_t kMostUnindexedBytes = 64 * 1024;
   while (handler.next <= record.header.last()) {
     if (!decoder.take_item(handler)) fail_as_malformed(record.header);
     if (handler.refused) {
-      place.after = *handler.refused - 1;
+      if (*handler.refused > record.header.first()) place.move_to(*handler.refused - 1, handler.unix_us);
       return false;
     }
   }
@@ -67,7 +79,7 @@ bool pack(Page& page, const Page::Entry& entry, const Filter& filter, Place& pla
     if (!filter.admits(to_text(key), packed)) continue;
     const Sequence sequence = header.first() + change.write;
     if (!packer.add(sequence, unix_us, packed, key, page.bytes().subspan(change.bytes_at, packed.size))) {
-      place.after = sequence - 1;
+      if (sequence > header.first()) place.move_to(sequence - 1, unix_us);
       return false;
     }
   }
@@ -132,7 +144,7 @@ void scan(Page& page, const std::set<Sequence>& left_out, const Filter& filter, 
           Output& output) {
   require(page.start().sequence <= place.after, "a page leaves out no write of its consumer's");
   if (!place.spot || place.spot->position < page.start().position) place.spot = page.start();
-  place.is_sure |= place.spot->sequence == place.after;
+  if (!place.is_sure && place.spot->sequence == place.after) vouch_for(place, place.spot->unix_us);
 
   const auto entries = page.entries();
   const auto next = std::ranges::lower_bound(entries, place.spot->position, {}, &Page::Entry::position);
@@ -140,15 +152,17 @@ void scan(Page& page, const std::set<Sequence>& left_out, const Filter& filter, 
     const log::RecordHeader& header = entry.record.header;
     if (output.is_full()) return;
     check_kept(header, place.after);
-    place.is_sure |= header.last() >= place.after;
+    Spot end = *place.spot;
+    end.pass(header);
+    if (!place.is_sure && end.sequence >= place.after) vouch_for(place, end.unix_us);
     if (header.last() > place.after || header.previous == place.after) {
       const bool has_misfit = left_out.upper_bound(header.previous) != left_out.upper_bound(header.last());
       if (!(has_misfit ? give_without(left_out, entry, filter, place, output)
                        : give(page, entry, filter, place, output)))
         return;
-      place.after = header.last();
+      place.move_to(end.sequence, end.unix_us);
     }
-    place.spot = {entry.position + header.size, header.last()};
+    place.spot = end;
   }
 }
 

@@ -15,6 +15,12 @@ struct Place {
   Sequence after;
   std::optional<Spot> spot;  // Where to read on. Only records that the consumer has lie before it.
   bool is_sure = false;      // The log has shown that `after` is acknowledged, and not discarded.
+  // Of the record that holds `after`, or zero. Until the place is sure, it is the consumer's word.
+  std::int64_t unix_us = 0;
+
+  void move_to(Sequence number, std::int64_t time) {
+    if (std::exchange(after, number) != number || time != 0) unix_us = time;
+  }
 };
 
 [[noreturn]] inline void fail_as_gone(Sequence oldest) {
@@ -84,7 +90,8 @@ class Output {
   std::size_t size_ = 0, most_ = 0;
 };
 
-// Moves `place` through a page that starts at or before it, until `output` is full. Throws DISCARDED.
+// Moves `place` through a page that starts at or before it, until `output` is full. Throws DISCARDED
+// or OTHERHISTORY.
 void scan(Page& page, const std::set<Sequence>& left_out, const Filter& filter, Place& place, Output& output);
 
 }  // namespace tidecast::feed

@@ -100,7 +100,7 @@ void Sorter::extend(const Page& page) try {
   if (!end_ || page.start().position != end_->position || page.start().sequence != end_->sequence)
     return stop();
   sort(page);
-  end_ = page.end();
+  for (const Page::Entry& entry : page.entries()) end_->pass(entry.record.header);
   const std::size_t most =
       std::min(limits_.least_bytes + topic_count_ * limits_.bytes_per_topic, limits_.most_bytes);
   while (memory_ > most) drop_oldest(1);
@@ -208,12 +208,11 @@ void Sorter::give(const Subscription& subscription, Place& place, Output& output
     PackedChange packed{kept.kind, kept.key_size, kept.offset, kept.size};
     const Bytes key = rest.first(packed.key_size);
     if (!subscription.filter_.admits(to_text(key), packed)) continue;
-    if (!packer.add(hit.write, kept.unix_us, packed, key, rest.subspan(key.size(), packed.size))) {
-      place = {.after = hit.write - 1, .is_sure = true};
-      return;
-    }
+    if (!packer.add(hit.write, kept.unix_us, packed, key, rest.subspan(key.size(), packed.size))) return;
+    place = {.after = hit.write, .is_sure = true, .unix_us = kept.unix_us};
   }
-  place = {.after = end_->sequence, .spot = end_, .is_sure = true};
+  place.move_to(end_->sequence, end_->unix_us);
+  place.spot = end_;
 }
 
 // A write may have changes in the next segment too. No consumer gets those, since `since` is then that write.

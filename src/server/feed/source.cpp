@@ -6,11 +6,24 @@ namespace tidecast::feed {
 namespace {
 
 constexpr std::size_t kSearchBytes = 256 * 1024;
+constexpr auto kRelease = std::memory_order_release;
 
 }  // namespace
 
-void Source::raise(const Ends& ends, const Spot& held) {
-  constexpr auto kRelease = std::memory_order_release;
+void Source::SharedSpot::store(const Spot& spot) {
+  position_.store({}, kRelease);
+  sequence_.store(spot.sequence, kRelease);
+  unix_us_.store(spot.unix_us, kRelease);
+  position_.store(spot.position, kRelease);
+}
+
+std::optional<Spot> Source::SharedSpot::load() const {
+  const Spot spot{position_, sequence_, unix_us_};
+  return spot.position != Position{} && spot.position == position_.load() ? std::optional(spot)
+                                                                          : std::nullopt;
+}
+
+void Source::raise(const Ends& ends, std::int64_t origin_unix_us, const Spot& held) {
   const Ends raised{std::max(ends.logged, told_.logged), std::max(ends.sound, told_.sound)};
   const Position end = std::max(raised.logged, raised.sound);
   if (held.position < end) return;  // Its snapshot ends before what it has given already.
@@ -22,14 +35,11 @@ void Source::raise(const Ends& ends, const Spot& held) {
   };
   if (ring_.restarts() != told_restarts_ && end >= ring_.origin()) {
     mark(ring_.origin());
+    origin_.store({.position = ring_.origin(), .unix_us = origin_unix_us});
     restarts_.store(told_restarts_ = ring_.restarts(), kRelease);
   }
   if (end >= last_mark_ + ring_.capacity() / kMarks) mark(end);
-  if (end == held.position) {
-    rest_position_.store({}, kRelease);
-    rest_sequence_.store(held.sequence, kRelease);
-    rest_position_.store(held.position, kRelease);
-  }
+  if (end == held.position) rest_.store(held);
   logged_.store(raised.logged, kRelease);
   sound_.store(raised.sound, kRelease);
 }
@@ -52,9 +62,8 @@ std::set<Sequence> Source::left_out_of(const Page& page, Sequence cursor) const 
 }
 
 std::optional<Spot> Source::rest() const {
-  const Spot spot{rest_position_, rest_sequence_};
-  const bool is_whole = spot.position != Position{} && spot.position == rest_position_.load();
-  return is_whole && holds(spot.position) ? std::optional(spot) : std::nullopt;
+  const std::optional<Spot> spot = rest_.load();
+  return spot && holds(spot->position) ? spot : std::nullopt;
 }
 
 bool Source::copy(Position from, MutableBytes to) const {
@@ -71,7 +80,8 @@ std::optional<Page> Source::read(Position from, Position end, std::size_t bytes)
     records.resize(std::min({first, log::kMaxRecordBytes, end - from}));
     if (!copy(from, records)) return std::nullopt;
   }
-  return Page(from, std::move(records));
+  const std::optional<Spot> origin = origin_.load();
+  return Page(from, std::move(records), origin && origin->position == from ? origin->unix_us : 0);
 }
 
 std::optional<Position> Source::seek(const log::IsEarly& is_early, Position end) const {

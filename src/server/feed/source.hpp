@@ -39,10 +39,10 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
   void set_site(Site news) {
     if (news != site()) site_.store(news, std::memory_order_release);
   }
-  // The ring holds the log from its oldest byte to `held`.
-  void publish(const Ends& ends, const Spot& held) {
+  // The ring holds the log from its oldest byte to `held`, and `origin_unix_us` is the time of its origin.
+  void publish(const Ends& ends, std::int64_t origin_unix_us, const Spot& held) {
     if (ends.logged > told_.logged || ends.sound > told_.sound || ring_.restarts() != told_restarts_)
-      raise(ends, held);
+      raise(ends, origin_unix_us, held);
   }
   // Before the ends pass any of those misfits. Returns whether that is news.
   bool set_left_out(const std::set<Sequence>& writes);
@@ -76,7 +76,19 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
  private:
   static constexpr std::size_t kMarks = 1024;
 
-  void raise(const Ends& ends, const Spot& held);
+  // One thread stores it, and any loads it.
+  class SharedSpot {
+   public:
+    void store(const Spot& spot);
+    std::optional<Spot> load() const;
+
+   private:
+    std::atomic<Position> position_{};  // Zero while the rest changes.
+    std::atomic<Sequence> sequence_{};
+    std::atomic<std::int64_t> unix_us_{};
+  };
+
+  void raise(const Ends& ends, std::int64_t origin_unix_us, const Spot& held);
   bool copy(Position from, MutableBytes to) const;
   // The last mark whose record is early, or else the first.
   std::optional<Position> seek(const log::IsEarly& is_early, Position end) const;
@@ -90,14 +102,12 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
 
   alignas(kCacheLine) std::atomic<Position> logged_{};
   std::atomic<Position> sound_{};
-  // A recent spot, for a ring that holds no record to read a number from. The position is zero while the
-  // number changes.
-  std::atomic<Position> rest_position_{};
-  std::atomic<Sequence> rest_sequence_{};
+  SharedSpot rest_;  // A recent one, for a ring that holds no record to read a number from.
 
   alignas(kCacheLine) std::atomic<ClusterId> book_{};
   std::atomic<Site> site_{};
   std::atomic<bool> has_ancestors_{false};
+  SharedSpot origin_;
   Buffer ancestors_;
   std::atomic<Sequence> last_left_out_{};
   mutable std::mutex mutex_;  // For the next.

@@ -24,6 +24,8 @@ bool Tail::locate(Place& place, bool is_raw) {
         pages_, [&](const Page& each) { return each.end().sequence < place.after; });
     // Records that use no number may lie before a page.
     if (is_raw || page == pages_.end() || page->start().sequence > place.after) return false;
+    // So may the record whose time tells which history the cursor is of.
+    if (!place.is_sure && page->start().sequence == place.after) return false;
     place.spot = page->start();
   }
   const Position at = place.spot->position, end = ends_.of(is_raw);

@@ -26,7 +26,7 @@ class TestLog {
     store_at(room.data(), header);
     copy_bytes(body, room.subspan(sizeof header));
     log::seal(room);
-    end = {end.position + header.size, header.last()};
+    end.pass(header);
     epoch = header.epoch;
   }
 
@@ -48,7 +48,7 @@ class TestLog {
     add(log::RecordKind::opening, bytes_of(log::Opening{.roster = {{{1}}}}), numbers, unix_ns);
   }
 
-  void acknowledge() { service.source().publish({end.position, end.position}, end); }
+  void acknowledge() { service.source().publish({end.position, end.position}, 0, end); }
 
   log::Ring ring;
   Service service;

@@ -53,7 +53,7 @@ void Herald::on_turn(const replication::Peer& peer) {
   // A primary answers writes before it applies them.
   const Position applied = std::min(log.acknowledged(), log.applied().position);
   source_.publish({std::min(vouched, peer.acknowledged()), std::min(vouched, applied)},
-                  {log.end().position, log.end().sequence});
+                  log.origin_unix_ns() / 1000, feed::Spot::at(log.end()));
 }
 
 }  // namespace tidecast::node

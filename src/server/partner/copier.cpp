@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/start_thread.hpp"
-#include "client/feed.hpp"
 
 namespace tidecast::partner {
 namespace {
@@ -27,6 +26,8 @@ std::string describe(const client::FeedBroken& broken, const Cursor& cursor) {
     case Cause::discarded:
       return fmt::format("this copy holds writes after {} that the other site has discarded",
                          broken.number.value);
+    case Cause::other_history:
+      return fmt::format("this copy holds another write {} than the other site", broken.number.value);
     default:
       return fmt::format("the cluster at site.partner holds other data than book {}", to_string(cursor.book));
   }
@@ -97,7 +98,8 @@ void Copier::fetch(Job& job, const std::stop_token& stop) {
                      .in_flight = kInFlight,
                      .most_patience = kConnectTimeout,
                      .finds_voters = false,
-                     .format = job.format});
+                     .format = job.format,
+                     .time = job.time});
   for (Instant served = Clock::now(); is_wanted(job, stop);) {
     const std::optional<Bytes> records = feed.next(Clock::now() + kTurn);
     if (!records) {
@@ -113,6 +115,7 @@ void Copier::fetch(Job& job, const std::stop_token& stop) {
       bytes_fetched_ += records->size();
     }
     job.cursor = feed.cursor();
+    job.time = feed.time();
     served = Clock::now();
   }
 }

@@ -5,6 +5,7 @@
 #include "base/feed_format.hpp"
 #include "base/formats.hpp"
 #include "base/spsc_queue.hpp"
+#include "client/feed.hpp"
 #include "partner/access.hpp"
 #include "partner/complaint.hpp"
 
@@ -40,6 +41,7 @@ class Copier {
     std::optional<Cursor> cursor;
     bool asks_capacity = false;
     Format format = 0;
+    client::CursorTime time{};
   };
   struct Piece {
     std::uint64_t job = 0;

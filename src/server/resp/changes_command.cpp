@@ -31,6 +31,7 @@ struct Options {
   Duration wait{};
   bool imports = false, packed = false, raw = false;
   std::optional<Format> format;
+  std::optional<std::int64_t> unix_us;
 };
 
 Options parse_options(Words words) {
@@ -54,9 +55,13 @@ Options parse_options(Words words) {
       options.raw = true;
     } else if (is(*word, "FORMAT")) {
       options.format = to_number(argument("FORMAT"), "a format", 1, UINT8_MAX);
+    } else if (is(*word, "TIME")) {
+      options.unix_us = to_number(argument("TIME"), "a time in microseconds", 0, INT64_MAX);
     } else {
-      fail("ERR unknown option {}: CHANGES takes PREFIX before each prefix, WAIT ms, IMPORTS, PACKED and RAW",
-           quote(*word));
+      fail(
+          "ERR unknown option {}: CHANGES takes PREFIX before each prefix, WAIT ms, TIME, IMPORTS, PACKED "
+          "and RAW",
+          quote(*word));
     }
   }
   if (options.raw && (options.packed || options.imports || !options.prefixes.empty()))
@@ -165,7 +170,7 @@ bool Session::begin_changes(Words words) try {
   spreads_changes_ = !options.raw && !options.packed;
   consumer_->begin(
       {start, options.raw ? feed::Filter::raw() : feed::Filter(std::move(options.prefixes), options.imports),
-       options.wait},
+       options.wait, options.unix_us},
       context_.now);
   return true;
 } catch (const Error&) {
@@ -233,13 +238,15 @@ Wait Session::changes(Words words) {
   }
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
 
+  const std::optional<std::int64_t> unix_us = consumer_->unix_us();
   const Cursor cursor = consumer_->finish();
   Encoder out = replies_.next();
-  out.array(3);
+  out.array(unix_us ? 4 : 3);
   out.bulk(to_string(cursor));
   reading ? out.integer(newest.value) : out.nil();
   spreads_changes_ ? spread(writes, gives_names ? &context_.names.layouts() : nullptr, out)
                    : out.bulk(to_text(writes));
+  if (unix_us) out.integer(*unix_us);
   return Wait::turn;
 }
 

@@ -46,7 +46,8 @@ Fields gather_info(Backend& backend) {
                                {"feed_replies", feed.replies.load()},
                                {"feed_refusals", feed.refusals.load()},
                                {"feed_sent_bytes", feed.bytes_sent.load()},
-                               {"feed_history_bytes", feed.history_bytes.load()}});
+                               {"feed_history_bytes", feed.history_bytes.load()},
+                               {"feed_checks", "time"}});
   const groups::Groups::Room room = groups::Groups::room_of(backend.table().shadow().annex());
   fields.insert(
       fields.end(),
