@@ -28,7 +28,7 @@ A write that is never sent again may still arrive late. The manual now says how 
 
 ## Cost
 
-Two more compare-and-swaps for each ticket, and a ring of 4 MiB in place of 2. A copy may wait for the first one's commit, and up to 10 ms more. Writes with `ONCE` pay two tests of an empty list.
+Two more compare-and-swaps for each ticket, and a ring of 4 MiB in place of 2. A copy may wait for the first one's commit, and up to 10 ms more. Writes with `ONCE` pay three tests of an empty list. With the fixes of K2102 and K2151, the reply to a batch of one write runs 1,372 instructions, within its budget of 1,386.
 
 ## What was not chosen
 

@@ -18,7 +18,7 @@ An admin's values stopped where everybody's did, and names may fill the table pa
 
 The last 128 KiB of the table's margin are out of every other login's reach. Admins may together add that much to a table that is full for values, wherever others have brought it. The primary counts what they have taken, so an admin's import cannot use up the reserve for `ONCE` records.
 
-Without a passwords file only admins write, and nothing changes.
+Without a passwords file only admins write, and nothing changes. That login can still take the room of other writers' new keys, unless it has `keep_free`.
 
 ## Test
 

@@ -224,12 +224,6 @@ Wait Session::dispatch(Words words) {
   return (this->*found->run)(words);
 }
 
-void Session::deliver(const WriteBatch& batch) {
-  context_.failed_guards += replies_.deliver(batch, context_.table);
-  context_.services.on_answer(replies_.last_decided());
-  stubs_.on_answers(replies_.answered());
-}
-
 void Session::reject(std::string_view error) {
   const std::size_t before = replies_.encoded_bytes();
   replies_.next().error(error);

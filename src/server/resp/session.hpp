@@ -34,7 +34,11 @@ class Session {
     asked_for_raw_ = true;
   }
   // Takes the node's answers to its oldest writes.
-  void deliver(const WriteBatch& batch);
+  void deliver(const WriteBatch& batch) {
+    context_.failed_guards += replies_.deliver(batch, context_.table);
+    context_.services.on_answer(replies_.last_decided());
+    if (stubs_.has_flights()) stubs_.on_answers(replies_.answered());
+  }
   // Answers a request with an error.
   void reject(std::string_view error);
   // Reads that arrive from now on get a fresh allowance of patience.

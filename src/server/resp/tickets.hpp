@@ -100,6 +100,7 @@ class Stubs {
 
   // The present request will do no more. Both count all that the connection has sent to the node.
   void end_request(std::uint64_t asked, std::uint64_t answered);
+  bool has_flights() const { return !flights_.empty(); }
   void on_answers(std::uint64_t answered);
 
  private:
