@@ -16,7 +16,7 @@ The command took its number from an ordinary read at a node that called itself p
 
 ## Fix
 
-That read has a `MAXAGE` of the time since the command began. So it is served only by a node that a majority has confirmed since then, and otherwise the command looks for the primary again.
+That read has a `MAXAGE` of the time since the command began. So it is served only by a node that a majority has confirmed since then, and otherwise the command looks for the primary again. The tools read the layouts in the same way.
 
 ## Test
 

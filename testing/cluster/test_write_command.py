@@ -117,16 +117,18 @@ def test_a_read_shows_a_write_that_the_named_replica_lacks(start_lab):
     assert at(lab, "read", "halt").stdout == '"halt" "yes"\n'
 
 
-def test_a_read_believes_no_primary_that_was_replaced(start_lab):
+@pytest.mark.parametrize("write, command, shown", [("PUT halt yes", "read halt", '"halt" "yes"'),
+                                                   ("LAYOUT limit:? INT", "layout show", "limit:? INT")])
+def test_a_read_believes_no_primary_that_was_replaced(start_lab, write, command, shown):
     lab = start_lab(4, settings={"timers.staleness": "10s"})
     old = lab.primary()
     lab.converge(lab.client().call("PUT", "halt", "no"))
     others = [lab.client(node) for node in range(5) if node != old]
     servers = ",".join(lab.address(node) for node in sorted(range(5), key=lambda node: node != old))
     lab.run("partition", old)
-    eventually(lambda: [node.call("PUT", "halt", "yes") for node in others
+    eventually(lambda: [node.call(*write.split()) for node in others
                         if node.info()["role"] == "primary"])
-    assert tidecast("read", "--server", servers, "halt").stdout == '"halt" "yes"\n'
+    assert tidecast(*command.split(), env={**os.environ, "TIDECAST_SERVER": servers}).stdout == shown + "\n"
 
 
 def test_a_limited_user_needs_no_name_and_gets_no_other_users(secured_lab, files, tmp_path):  # noqa: F811

@@ -5,6 +5,7 @@
 
 #include "base/text.hpp"
 #include "bulk/lines.hpp"
+#include "bulk/primary.hpp"
 #include "client/declaration.hpp"
 #include "disk/spilling_table.hpp"
 #include "layouts/declaring.hpp"
@@ -87,6 +88,7 @@ Layouts layouts_in(disk::SpillingTable& table) {
 }
 
 LayoutsAt read_layouts(client::Connection& primary) {
+  require_current_reads(primary);
   primary.queue({"READ", layouts::kLayoutsKey});
   const client::Reply& reply = primary.receive();
   // Only a missing key is refused so, and no import puts this one.

@@ -3,6 +3,11 @@
 #include "client/choice.hpp"
 
 namespace tidecast::bulk {
+namespace {
+
+const Instant kCommandBegan = Clock::now();
+
+}  // namespace
 
 client::Cluster find_cluster(const std::vector<std::string>& named, const client::Access& access,
                              Duration timeout) {
@@ -32,9 +37,10 @@ Client client_for(const client::Cluster& cluster, const client::Access& access, 
                 cluster.roster());
 }
 
-void read_no_older_than(client::Connection& primary, Instant since) {
+void require_current_reads(client::Connection& primary) {
+  const Duration age = std::clamp<Duration>(Clock::now() - kCommandBegan, 1us, 1min);
   primary.call({"PATIENCE", "100000"});
-  primary.call({"MAXAGE", std::to_string(std::max<std::int64_t>((Clock::now() - since) / 1us, 1))});
+  primary.call({"MAXAGE", std::to_string(age / 1us)});
 }
 
 }  // namespace tidecast::bulk

@@ -15,9 +15,10 @@ client::Cluster find_cluster(const std::vector<std::string>& named, const client
 Client client_for(const client::Cluster& cluster, const client::Access& access, const std::string& name,
                   Duration timeout);
 
-// From now on, that connection's reads show every write that was acknowledged before `since`, or are refused.
+// From now on, that connection's reads show every write that was acknowledged before this command began, or
+// are refused.
 // A node that calls itself primary may have been replaced for as long as its staleness bound.
-void read_no_older_than(client::Connection& primary, Instant since);
+void require_current_reads(client::Connection& primary);
 
 // Calls `question` with a connection to the primary, and again if it throws what a fail-over may cure.
 auto ask_primary(client::Cluster& cluster, Instant deadline, auto question) {

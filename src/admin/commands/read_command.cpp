@@ -10,10 +10,10 @@ namespace tidecast::cli {
 namespace {
 
 // A replica may lack a write that was acknowledged a moment ago.
-SequenceNumber primarys_number(client::Cluster& cluster, Instant began, Duration timeout) {
+SequenceNumber primarys_number(client::Cluster& cluster, Duration timeout) {
   return cluster.roster().own(
-      bulk::ask_primary(cluster, Clock::now() + timeout, [&](client::Connection& primary) {
-        bulk::read_no_older_than(primary, began);
+      bulk::ask_primary(cluster, Clock::now() + timeout, [](client::Connection& primary) {
+        bulk::require_current_reads(primary);
         return client::parse_number(primary.call({"READRANGEAFTER", "0"}).items.at(0).value_or(""));
       }));
 }
@@ -39,12 +39,11 @@ const Command kRead("read", "Print some keys, no older than the primary has them
   const WordsOption keys(app, "key");
   app.footer("The keys follow the options, as in: tidecast read limit:7 exposure:7");
   app.callback([=] {
-    const Instant began = Clock::now();
     const std::vector<std::string> given = keys.words();
     const std::vector<std::string_view> words(given.begin(), given.end());
     const client::Access access = server.access();
     client::Cluster cluster = bulk::find_cluster(server.servers(), access, keys.timeout());
-    const SequenceNumber least = primarys_number(cluster, began, keys.timeout());
+    const SequenceNumber least = primarys_number(cluster, keys.timeout());
     Client client = bulk::client_for(cluster, access, "", keys.timeout());
     const Instant deadline = Clock::now() + keys.timeout();
     const auto may_pass = [&](const Reading& refused) {
