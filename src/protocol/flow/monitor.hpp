@@ -80,7 +80,6 @@ class Monitor {
   };
 
   Duration rest_before(Instant now) const;
-  Duration idle_before(Instant now) const;
   std::optional<Report> end_round(Instant now, bool is_far_behind, bool drops_frames);
   bool take_turn(Instant now);
   bool is_link_busy() const;

@@ -81,9 +81,8 @@ void Room::end_span(Instant now, Record& record, const Backlog& backlog) const {
 }
 
 double Room::load_on(NodeId node, const Record& record) const {
-  const bool is_outrun = node < kVoters && record.lost_spans == kSpansOutrun;
   // The room itself holds writers back, which makes an overload of any load.
-  if (is_outrun) return record.load;
+  if (record.is_outrun(node)) return record.load;
   return is_overload() && held_.seconds() > 0 ? held_.bytes_per_second() : 0;
 }
 
@@ -91,9 +90,9 @@ std::optional<double> Room::pace_for(double held, const Record& record, const La
   if (held <= 0) return std::nullopt;
   const double common_capacity = held / kHeldShare;
   const double cost = 1 + need(laggard.backlog);
-  if (record.intake >= (cost + kLeastGain) * held ||
-      is_outlier(laggard.node, record.capacity, common_capacity))
-    return std::nullopt;
+  // Entries load faster than writes replay, so the intake that room allows says little of that without it.
+  const bool gains = !record.is_outrun(laggard.node) && record.intake >= (cost + kLeastGain) * held;
+  if (gains || is_outlier(laggard.node, record.capacity, common_capacity)) return std::nullopt;
   cover<"flow: writers make room for a follower that does not gain">();
   return kLeastShare * std::min(record.capacity, common_capacity) / cost;
 }

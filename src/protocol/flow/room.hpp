@@ -58,6 +58,8 @@ class Room {
     double load = 0;                  // What was written in a second, in its last span with no room.
     int lost_spans = 0;               // Less those in which it gained, until there are kSpansOutrun.
     Tries tries;
+
+    bool is_outrun(NodeId node) const { return node < kVoters && lost_spans == kSpansOutrun; }
   };
   // On the pace, once room has ended.
   struct Ceiling {
