@@ -41,3 +41,16 @@ These are from one virtual machine whose host withheld 15 to 40% of its time, so
 
 The aim is not met. With a partly warm cache, all but the last jobs took 20 minutes. Those are the sanitizers' unit tests and labs, the power cuts and the demo, and the thread sanitizer's `disk_test` alone takes about ten more.
 The next steps are to split that test, to make the lint cheaper than its 170 processor minutes, and to run the sanitizers' tests beside the labs. With an empty cache, three whole builds come on top.
+
+## After 0.9.0
+
+A model that reviewed 0.9.0 named these savings, and these causes of failures by chance. None was timed alone.
+
+| Change | Why |
+|---|---|
+| `disk_test` runs in four parts, and the thread sanitizer's tests start first | That one test took ten minutes at the very end. |
+| The last jobs wait only for the builds that they need | They waited for the lint, the fuzzers and the models, and most cores then stood idle. |
+| Sanitizers build no benchmarks, and the thread sanitizer no tests of the simulator | Those never ran. |
+| The searches of `word.pml` run with the other models | They ran among the labs, at full priority. |
+| Each of pytest's workers pins threads to cores of its own | Several tests all chose core 0, where a thread that yields gets no turn beside a busy one. |
+| Labs of 32 replicas or more take turns | They starve each other. |
