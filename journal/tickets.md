@@ -23,7 +23,7 @@ A mock server applied the first write and held its reply back, and redis-py 4.3 
 ## The design
 
 - **A ticket holds in one process.** Nothing is logged, so the sequencer, elections and recovery know nothing of tickets. Another process cannot tell what became of the write, and says `UNKNOWN`.
-- **Any node gives tickets.** The first plan tied them to the primary's reign. That needs the node's role on client threads, and gains nothing: a replica spends its own ticket, so its `NOTPRIMARY` is true of every copy.
+- **Any node gives tickets.** The first plan tied them to the primary's reign. That needs the node's role on client threads, and gains nothing: a replica spends its own ticket, so its `NOTPRIMARY` is true of every copy. That guess was half wrong: any node still gives them, but since [K2360](bugs/K2360-standbys-ticket-lands-over-a-later-write.md) one holds only in the reign in which it was given.
 - **The ticket is spent before any other check.** `ERR`, `GUARD`, `FULL` and `NOTPRIMARY` mean "not applied". Had the clauses been checked first, a copy could get `ERR` under a new layout after its first had been applied, or a late first copy could be applied after such an answer.
   In `MULTI`, a refused ticket makes `EXEC` say `UNKNOWN` and not `EXECABORT`. Only the refusal of a login comes earlier, as it does for `ONCE`.
 - **A ticket is a counter with a seal,** which is 63 bits of its AES under a random key. With a bare counter, a limited login could spend the ticket of someone's kill switch.

@@ -20,7 +20,7 @@ A ticket is unused, held, flying or over. A copy revokes one that is held, whose
 
 A copy that goes to a later primary can revoke nothing. So once another node may have been primary, a node answers `NOTPRIMARY` to the tickets of its earlier reign, even when it leads again.
 
-A write that is never sent again may still arrive late. The manual now says how to spend its ticket. A ticket that a standby gave, in a write that is held until that standby is elected, is not covered: its copy must go to that node.
+A write that is never sent again may still arrive late. The manual now says how to spend its ticket. A ticket that a standby gave, in a write that is held until that standby is elected, was not covered until [K2360](K2360-standbys-ticket-lands-over-a-later-write.md).
 
 ## Test
 

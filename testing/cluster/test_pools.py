@@ -2,9 +2,10 @@
 import pytest
 import redis
 
-from harness import eventually
+from harness import NEEDS_ROOT, eventually
 from relay import Relay
 from resp_client import as_part, encode, ticketed
+from test_sites import error_of, put_at_both, site, start_sites  # noqa: F401
 
 
 def stock_client(lab, node=None, **options):
@@ -34,21 +35,57 @@ def test_a_held_exec_is_not_applied_after_its_copy_was_unknown(lab):
     assert officer.call("READ", "limit")[1] == b"lowered"
 
 
-def test_a_held_write_is_not_applied_when_its_node_is_primary_again(lab):
-    """K2101. Its copy went to another primary, which could not revoke it."""
+@pytest.mark.parametrize("giver", ["primary", "standby"])
+def test_a_held_write_is_not_applied_when_its_node_is_primary_again(lab, giver):
+    """K2101, K2360. Its copy went to another primary, which could not revoke it."""
     def hand_over(node):
         eventually(lambda: lab.client().call("HANDOVER", node) == node)
         eventually(lambda: lab.client(node).call("PUT", "open", node))
 
     home = lab.primary()
     first = lab.client(home)
-    write = (*first.ticket(), "PUT", "limit", "raised")
+    ticket = first.ticket()
     hand_over((home + 1) % 5)
+    if giver == "standby":
+        eventually(lambda: first.info()["primary"] == lab.address((home + 1) % 5))
+        ticket = lab.client(home).ticket()
+    write = (*ticket, "PUT", "limit", "raised")
     assert lab.client().pipeline([write])[0].code == "UNKNOWN"
     lab.client().call("PUT", "limit", "lowered")
     hand_over(home)
     assert getattr(first.pipeline([write])[0], "code", None) == "NOTPRIMARY"
     assert lab.client(patience=10).call("READ", "limit")[1] == b"lowered"
+
+
+@NEEDS_ROOT
+def test_a_held_write_is_not_applied_when_its_site_is_live_again(start_sites):  # noqa: F811
+    """K2376. Its copy went to the other site, which could not revoke it."""
+    home, other, _ = start_sites()
+    first = home.client()
+    write = (*first.ticket(), "PUT", "limit", "raised")
+    site(home, "switch")
+    put_at_both(other, "open")
+    assert error_of(other.client(), *write).startswith("UNKNOWN SPENT")
+    put_at_both(other, "limit", "lowered")
+    site(other, "switch")
+    put_at_both(home, "open")
+    assert error_of(first, *write).startswith("NOTPRIMARY")
+    assert home.client(patience=10).call("READ", "limit")[1] == b"lowered"
+
+
+def test_a_stock_client_learns_whether_its_copy_has_spent_the_ticket(lab):
+    """K2390. Another node can revoke nothing at the primary, so it must not say that it has."""
+    primary = lab.primary()
+    ticket = lab.client().ticket()
+    for node in ((primary + 1) % 5, 5):
+        with pytest.raises(redis.ResponseError, match="^UNKNOWN (?!SPENT).*spend the ticket at the primary"):
+            stock_client(lab, node).execute_command(*ticket, "PUT", "limit", "raised")
+    with pytest.raises(redis.ResponseError, match="^GUARD"):
+        stock_client(lab).execute_command(*ticket, "EXISTS", "limit")
+    for late in (ticket, lab.client(5).ticket()):
+        with pytest.raises(redis.ResponseError, match="^UNKNOWN SPENT"):
+            stock_client(lab).execute_command(*late, "PUT", "limit", "raised")
+    assert lab.client(patience=10).call("READ", "limit")[1] is None
 
 
 def test_a_new_connection_tells_a_skip_and_keeps_the_settings_in_its_name(lab):

@@ -29,6 +29,9 @@ class Intake {
   void add(writes::Batch& batch);
   bool has_waiting() const { return !waiting_.empty(); }
 
+  // From now on it refuses each batch, even a waiting one, that has a client's ticket with a lower number.
+  void end_tickets_below(std::uint64_t number) { first_ticket_ = number; }
+
   // Each is true if it moved a batch.
   bool submit(Instant now, Peer& peer);
   bool answer(const Peer& peer) { return release(&peer); }
@@ -52,7 +55,7 @@ class Intake {
 
   Listener& listener_;
   std::priority_queue<Waiting> waiting_;
-  std::uint64_t last_tag_ = 0;
+  std::uint64_t last_tag_ = 0, first_ticket_ = 0;
   std::deque<Held> held_;
   // Each waits only for its own connection's batches in `held_`. All those are earlier, since it is severed.
   std::vector<writes::Batch*> refused_;

@@ -7,17 +7,19 @@
 
 namespace tidecast::node {
 
-bool WriteQueue::has_lost_reign(const replication::Peer& peer) {
-  const bool is_lost = reign_ && peer.epoch() > *reign_ &&
-                       (peer.epoch().value > reign_->value + 1 ||
-                        (!peer.is_primary() && peer.primary(Clock::now()).has_value()));
-  if (is_lost) reign_.reset();
-  if (peer.is_primary()) reign_ = peer.epoch();
-  return is_lost;
+// A copy that went to another primary, of either site, revoked nothing here. So a ticket holds only in the
+// reign in which it was given. No other node can have led between two epochs in a row.
+void WriteQueue::watch_reign(const replication::Peer& peer, resp::TicketRoll& tickets) {
+  if (!peer.is_primary()) return;
+  // A site that only lacks its lease has not let the other take writes.
+  const Reign now{peer.epoch(), !peer.closed() || peer.closed() == table::Condition::no_lease};
+  if (!reign_ || now.epoch.value > reign_->epoch.value + 1 || now.is_live != reign_->is_live)
+    intake_.end_tickets_below(tickets.begin_reign());
+  reign_ = now;
 }
 
 bool WriteQueue::submit(replication::Peer& peer, resp::TicketRoll& tickets) {
-  if (has_lost_reign(peer)) tickets.end_reign();
+  watch_reign(peer, tickets);
   for (std::size_t index = 0; index < channels_.size(); index++) {
     auto& submitted = channels_[index].submitted;
     for (; submitted.front(); submitted.pop()) {
@@ -40,7 +42,8 @@ void WriteQueue::on_answered(writes::Batch& batch) {
   has_answers_[batch.channel] = true;
 }
 
-bool WriteQueue::answer(const replication::Peer& peer) {
+bool WriteQueue::answer(const replication::Peer& peer, resp::TicketRoll& tickets) {
+  watch_reign(peer, tickets);  // Before clients can learn of a new one, and take tickets for it.
   if (!intake_.answer(peer)) return false;
   ring_bells();
   return true;

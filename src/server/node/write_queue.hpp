@@ -18,19 +18,24 @@ class WriteQueue final : replication::Intake::Listener {
 
   // Each is true if it moved a batch.
   bool submit(replication::Peer& peer, resp::TicketRoll& tickets);
-  bool answer(const replication::Peer& peer);
+  bool answer(const replication::Peer& peer, resp::TicketRoll& tickets);
   // The node is stopping: whatever is not settled is unknown.
   void abandon();
 
  private:
+  struct Reign {
+    Epoch epoch;   // Its latest.
+    bool is_live;  // Its site.
+  };
+
   void on_answered(writes::Batch& batch) override;
   void ring_bells();
-  bool has_lost_reign(const replication::Peer& peer);
+  void watch_reign(const replication::Peer& peer, resp::TicketRoll& tickets);
 
   std::vector<resp::WriteChannel> channels_;
   std::vector<std::uint8_t> has_answers_;                        // For which its bell has not been rung.
   std::vector<std::pair<writes::Batch*, std::size_t>> arrived_;  // With their channels.
-  std::optional<Epoch> reign_;  // Its last as primary, until another node may have had one.
+  std::optional<Reign> reign_;                                   // This node's last as primary.
   replication::Intake intake_{*this};
 };
 

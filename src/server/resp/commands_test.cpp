@@ -65,7 +65,9 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
     EXPECT_THAT(client.ask(bad), StartsWith("-ERR"));
     EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-EXECABORT"));
   }
-  EXPECT_EQ(client.ask("EXEC\n"), "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied");
+  EXPECT_EQ(client.ask("EXEC\n"),
+            "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied, or may yet be: spend its "
+            "ticket at the primary, or send the whole again with the same ONCE");
   client.expect("MULTI\nWRITE INMULTI ONCE me 1 CLAIM 1\nWRITE ADD n 0 1\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:1\r\n:1\r\n");
   client.expect("MULTI\nREAD a\nREADAFTER 1 a b\nEXEC\n",

@@ -57,7 +57,7 @@ Wait Session::submit_write(const auto& clauses, std::span<const std::uint16_t> p
   check_identity(request, tally.once.has_value());
   if (stubs_.has_present()) launch_tickets();
   writer_.uses_once |= tally.once.has_value();
-  context_.submitter.add(writer_, request, tally.forgets);
+  context_.submitter.add(writer_, request, tally.forgets, stubs_.oldest());
   replies_.await(parts);
   renew_patience();
   return Wait::nothing;
@@ -83,11 +83,13 @@ Wait Session::write_fields(Words words) {
 // that approves the whole. So that command must say that it is a part.
 Wait Session::write(Words words) {
   const bool is_part = words.size() > 2 && is(words[1], "INMULTI");
-  if (is_part && !transaction_)
-    fail(
-        "UNKNOWN INMULTI without MULTI: this copy changed nothing, but an earlier one may have been applied");
   const Words sent = words.subspan(is_part ? 2 : 1);
   const Words clauses = spend_ticket(sent);
+  if (is_part && !transaction_) {
+    if (has_spent_ticket_) refuse_copy();
+    fail(
+        "UNKNOWN INMULTI without MULTI: this copy changed nothing, but an earlier one may have been applied");
+  }
   if (transaction_ && !is_part && (is(sent[0], "TICKET") || is(sent[0], "ONCE"))) {
     fail(
         "ERR in a MULTI, a command with ONCE or a ticket must start WRITE INMULTI, or a lost connection "
@@ -99,7 +101,7 @@ Wait Session::write(Words words) {
 
 Wait Session::write_clause(Words clauses) {
   if (!transaction_) return submit_write(clauses, {});
-  if (transaction_->is_in_doubt) refuse_copy();
+  if (!transaction_->doubt.empty()) fail("{}", transaction_->doubt);
   if (const Wait wait = room_to_queue(Transaction::size_of(clauses)); wait != Wait::nothing) return wait;
   transaction_->queue_write(clauses, context_.builder, scope_, *context_.layouts.newest());
   replies_.next().status("QUEUED");
@@ -124,8 +126,11 @@ Wait Session::multi(Words /*words*/) {
 
 Wait Session::exec(Words /*words*/) try {
   // A stock client may have sent it again, on a new connection.
-  if (!transaction_) fail("UNKNOWN EXEC without MULTI: an earlier copy may have been applied");
-  if (transaction_->is_in_doubt) refuse_copy();
+  if (!transaction_)
+    fail(
+        "UNKNOWN EXEC without MULTI: an earlier copy may have been applied, or may yet be: spend its ticket "
+        "at the primary, or send the whole again with the same ONCE");
+  if (!transaction_->doubt.empty()) fail("{}", transaction_->doubt);
   Wait wait = Wait::nothing;
   if (transaction_->spoiled) {
     replies_.next().error("EXECABORT Transaction discarded because of previous errors.");

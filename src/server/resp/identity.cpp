@@ -1,8 +1,20 @@
 // Every write that changes anything has an identity, ONCE or a ticket, so that no copy of it is applied.
+#include "resp/primacy.hpp"
 #include "resp/session.hpp"
 #include "writes/request_format.hpp"
 
 namespace tidecast::resp {
+namespace {
+
+constexpr std::string_view kSpent =
+    "UNKNOWN SPENT this ticket is used, expired or from another node or start: this copy of the write "
+    "changed "
+    "nothing, and none can be applied from now on, but an earlier copy may have been";
+constexpr std::string_view kUnsettled =
+    "UNKNOWN this ticket is used, expired or from another node or start: this copy of the write changed "
+    "nothing, but another may have been applied, or may yet be: spend the ticket at the primary";
+
+}  // namespace
 
 Wait Session::ticket(Words words) {
   const std::int64_t count =
@@ -29,8 +41,13 @@ void Session::spend_ticket(std::string_view ticket) {
   const TicketRoll::Use use = number ? stubs_.spend(*number) : TicketRoll::Use::copy;
   if (use == TicketRoll::Use::too_early) throw TooEarly();
   if (use == TicketRoll::Use::copy) {
-    if (transaction_) transaction_->is_in_doubt = true;
-    refuse_copy();
+    // Only the primary of an open epoch knows that no other node can take a copy, or has one in its log.
+    if (!replies_.has_probe() && obstacle_to_writing() != Wait::nothing) throw TooEarly();
+    const std::optional<bool> is_primary = prove_primacy(context_, writer_, replies_);
+    if (!is_primary) throw TooEarly();
+    const std::string_view error = *is_primary ? kSpent : kUnsettled;
+    if (transaction_) transaction_->doubt = error;
+    fail("{}", error);
   }
   has_spent_ticket_ = true;
   if (transaction_) transaction_->has_ticket = true;
@@ -38,19 +55,14 @@ void Session::spend_ticket(std::string_view ticket) {
 
 void Session::launch_tickets() {
   if (!stubs_.launch()) refuse_copy();
-  // This node cannot judge whether another has answered a copy, so it says NOTPRIMARY.
-  context_.submitter.is_unjudged |= stubs_.is_of_ended_reign();
 }
 
 void Session::put_tickets_away() {
   if (!transaction_ && !background_) stubs_.end_request(replies_.asked(), replies_.answered());
 }
 
-void Session::refuse_copy() {
-  fail(
-      "UNKNOWN this ticket is used, expired or from another node or start: this copy of the write changed "
-      "nothing, but an earlier copy may have been applied");
-}
+// For the request that was the first to spend its ticket. No other can be applied, whatever this node's role.
+void Session::refuse_copy() { fail("{}", kSpent); }
 
 void Session::check_identity(Bytes request, bool has_once) const {
   const bool has_ticket = transaction_ ? transaction_->has_ticket : has_spent_ticket_;

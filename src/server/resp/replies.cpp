@@ -118,7 +118,7 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
         ++failed_guards;
         if (form.question == 0) last_guarded_ = std::max(last_guarded_, batch.decided_at.value);
       }
-      if (!is_internal(outcome.status))
+      if (!is_internal(outcome.status) && form.is_probe == 0)
         out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards) +
                   (explains && outcome.is_explained ? explain(explanations, batch) : ""));
     } else {

@@ -33,6 +33,17 @@ class Replies {
   }
   // The same for a question, whose answer is not a number that this connection was given.
   void await_answer() { keep_place({.question = 1}, {}); }
+  // The same for one whose outcome only the session sees, even if it is a refusal.
+  void await_probe() {
+    keep_place({.question = 1, .is_probe = 1}, {});
+    has_probe_ = true;
+  }
+  bool has_probe() const { return has_probe_; }
+  // Once nothing is awaited.
+  const writes::Outcome& take_probe() {
+    has_probe_ = false;
+    return last_outcome_;
+  }
   // Fills the oldest places, and returns how many got a failed guard. An outcome that no client sees leaves
   // its place empty. The table says whether a refusal is the whole site's.
   std::size_t deliver(const WriteBatch& batch, const table::View& table);
@@ -66,7 +77,7 @@ class Replies {
   // How an outcome is shown: as one sequence number, unless one of these says otherwise.
   struct Form {
     std::uint32_t elements = 0;  // EXEC: an array of this many. Its parts follow its mark.
-    std::uint32_t question = 0;
+    std::uint16_t question = 0, is_probe = 0;
   };
   // Only a request that follows held replies, or has a special form or an unexpected tag or kind, needs a
   // mark.
@@ -95,6 +106,7 @@ class Replies {
   std::uint64_t answered_ = 0;
   std::uint64_t last_written_ = 0, last_guarded_ = 0;
   writes::Outcome last_outcome_;
+  bool has_probe_ = false;
   std::optional<std::uint32_t> tag_;
   // Those that the next place to be kept, and to be filled, have unless a mark says otherwise.
   std::optional<std::uint32_t> tag_to_keep_, tag_to_fill_;

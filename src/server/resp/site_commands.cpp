@@ -1,5 +1,6 @@
 // The commands of two sites. See docs/guide/two-sites.md.
 #include "resp/connection.hpp"
+#include "resp/primacy.hpp"
 #include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
@@ -39,7 +40,7 @@ Wait Session::site(Words words) {
   }
   if (!log_command(words)) return Wait::later;
   launch_tickets();
-  if (stubs_.is_of_ended_reign()) fail("NOTPRIMARY");
+  if (context_.services.backend.ticket_roll.is_of_earlier_reign(stubs_.oldest())) fail("NOTPRIMARY");
   return start_background(
       [&backend = context_.services.backend, order](const Sink&, const std::stop_token& stop) {
         return backend.order_site(order, stop).value;
@@ -80,11 +81,18 @@ Wait Session::wait_remote(Words words) {
 
   Backend& backend = context_.services.backend;
   const std::optional<Sequence> confirmed = backend.confirmed_by_partner();
-  // A pool may have sent the caller's write on another connection, or to an earlier primary. A primary that
-  // serves a read has all of that one's writes.
-  if (wanted == 0 && confirmed) {
+  // A pool may have sent the caller's write on another connection, or to another primary.
+  if (wanted == 0 && (confirmed || replies_.has_probe())) {
+    if (const Wait room = replies_.has_probe() ? Wait::nothing : room_to_write(); room != Wait::nothing)
+      return park(room);
+    const std::optional<bool> is_primary = prove_primacy(context_, writer_, replies_);
+    if (!is_primary) return park(Wait::answers);
+    if (!*is_primary) {
+      backend.expect_to_lead_a_pair();
+      fail("NOTPRIMARY");
+    }
     if (const Reading now = context_.reader.read_ranges_after(0, {})) {
-      wanted = SequenceNumber(std::max(now.sequence.value, context_.services.last_answered.load()),
+      wanted = SequenceNumber(std::max(now.sequence.value, replies_.last_outcome().number),
                               context_.table.header().book);
     }
   }

@@ -60,6 +60,22 @@ TEST_F(SiteCommands, ZeroStandsForTheWritesOfEveryConnectionAndOfEarlierPrimarie
   connect().expect("WAITREMOTE 0 0\n", ":3\r\n");
 }
 
+// K2361
+TEST_F(SiteCommands, OnlyAPrimaryThatProvesItselfSaysWhatZeroStandsFor) {
+  const TestClient client = connect();
+  client.expect("PUT k v\n", ":1\r\n");
+  node->confirmed = Sequence{1};
+  node->holding = true;  // As one does whose epoch is opening.
+  client.send("WAITREMOTE 0 0\n");
+  ASSERT_TRUE(eventually([&] { return node->is_holding_one.load(); }));
+  node->change([](table::Table& table) { table.publish(Sequence{2}); });
+  node->holding = false;
+  EXPECT_THAT(client.line(), StartsWith("-BEHIND 1 "));
+  node->confirmed = Sequence{2};
+  node->deposed = true;
+  client.expect("WAITREMOTE 0 0\nWAITREMOTE 1 0\n", "-NOTPRIMARY\r\n:2\r\n");
+}
+
 // K2020
 TEST_F(SiteCommands, AConnectionsLastWriteMayBeOneThatFailedItsGuard) {
   const TestClient client = connect(), other = connect();

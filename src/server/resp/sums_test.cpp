@@ -38,14 +38,17 @@ class Sums : public ServerTest {
 
 TEST_F(Sums, EachReplyHasItsRequestsTag) {
   const TestClient client = connect();
-  client.expect(request(put("a", "1")) + summed(0xffffffff, put("b", "2")) + summed(0, put("c", "3")) +
-                    summed(1, {"PING"}) + summed(2, put("d", "4")) + summed(0xabcdef9, put("e", "5")) +
-                    summed(7, {"EXEC"}) + summed(8, {"READ", "e"}) + summed(9, {"SNAPSHOT"}),
-                ":1\r\n" + reply(0xffffffff, ":2\r\n") + reply(0, ":3\r\n") + reply(1, "+PONG\r\n") +
-                    reply(2, ":4\r\n") + reply(0xabcdef9, ":5\r\n") +
-                    reply(7, "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied\r\n") +
-                    reply(8, "*2\r\n:5\r\n$1\r\n5\r\n") + reply(9, "$3\r\none\r\n") +
-                    reply(9, "$3\r\ntwo\r\n") + reply(9, "+OK\r\n"));
+  client.expect(
+      request(put("a", "1")) + summed(0xffffffff, put("b", "2")) + summed(0, put("c", "3")) +
+          summed(1, {"PING"}) + summed(2, put("d", "4")) + summed(0xabcdef9, put("e", "5")) +
+          summed(7, {"EXEC"}) + summed(8, {"READ", "e"}) + summed(9, {"SNAPSHOT"}),
+      ":1\r\n" + reply(0xffffffff, ":2\r\n") + reply(0, ":3\r\n") + reply(1, "+PONG\r\n") +
+          reply(2, ":4\r\n") + reply(0xabcdef9, ":5\r\n") +
+          reply(7,
+                "-UNKNOWN EXEC without MULTI: an earlier copy may have been applied, or may yet be: spend "
+                "its ticket at the primary, or send the whole again with the same ONCE\r\n") +
+          reply(8, "*2\r\n:5\r\n$1\r\n5\r\n") + reply(9, "$3\r\none\r\n") + reply(9, "$3\r\ntwo\r\n") +
+          reply(9, "+OK\r\n"));
 }
 
 TEST_F(Sums, ALargeReadHasOneSum) {

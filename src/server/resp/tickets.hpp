@@ -44,9 +44,9 @@ class TicketRoll {
   // Once the node has answered it.
   void land(std::uint64_t number);
 
-  // Another node may have been primary since this one was. A copy that went there revoked nothing here.
-  void end_reign() { reign_began_ = issued_.load(); }
-  bool is_of_ended_reign(std::uint64_t number) const { return number < reign_began_; }
+  // Ends all tickets so far, and returns the number of the next.
+  std::uint64_t begin_reign() { return reign_began_ = issued_.load(); }
+  bool is_of_earlier_reign(std::uint64_t number) const { return number < reign_began_; }
 
   const std::array<unsigned char, 16> key = unpredictable<std::array<unsigned char, 16>>();
 
@@ -94,9 +94,7 @@ class Stubs {
   TicketRoll::Use spend(std::uint64_t number);
   // Before each time that it goes to the node. If this is false, it must not.
   bool launch();
-  bool is_of_ended_reign() const {
-    return std::ranges::any_of(present_, [&](auto number) { return roll_.is_of_ended_reign(number); });
-  }
+  std::uint64_t oldest() const { return present_.empty() ? UINT64_MAX : std::ranges::min(present_); }
 
   // The present request will do no more. Both count all that the connection has sent to the node.
   void end_request(std::uint64_t asked, std::uint64_t answered);

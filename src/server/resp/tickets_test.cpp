@@ -10,7 +10,7 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-constexpr std::string_view kUnknown = "-UNKNOWN this ticket";
+constexpr std::string_view kUnknown = "-UNKNOWN SPENT this ticket";
 
 std::string issue(Tickets& tickets) {
   std::string word;
@@ -149,6 +149,36 @@ TEST_F(Ticketed, ACopyIsAnsweredOnlyOnceTheFirstHasBeen) {
   node->holding = false;
   EXPECT_THAT(second.line(), StartsWith(kUnknown));
   second.expect("", "*2\r\n:1\r\n$1\r\nv\r\n");
+}
+
+// K2374
+TEST_F(Ticketed, TheRestOfATransactionRevokesItsTicket) {
+  const std::string part = write().insert(sizeof "WRITE", "INMULTI ") + " PUT k raised\n";
+  const TestClient first = bare();
+  first.expect("MULTI\n", "+OK\r\n");
+  EXPECT_THAT(bare().ask(part), StartsWith(kUnknown));
+  EXPECT_THAT(first.ask(part), StartsWith(kUnknown));
+  EXPECT_THAT(first.ask("EXEC\n"), StartsWith(kUnknown));
+  first.expect("READ k\n", "*2\r\n:0\r\n$-1\r\n");
+}
+
+// K2362, K2390
+TEST_F(Ticketed, OnlyAPrimarySaysThatACopysTicketIsSpent) {
+  const std::string foreign = "WRITE TICKET 8123456789abcdef-0 EXISTS k\n";
+  const TestClient client = bare(), other = bare();
+  EXPECT_THAT(client.ask(foreign), StartsWith(kUnknown));
+  node->holding = true;
+  client.send("PING\n" + foreign + "PING\n");
+  ASSERT_TRUE(eventually([&] { return node->is_holding_one.load(); }));
+  node->deposed = true;
+  node->holding = false;
+  EXPECT_EQ(client.line(), "+PONG");
+  EXPECT_THAT(client.line(), StartsWith("-UNKNOWN this ticket"));
+  EXPECT_EQ(client.line(), "+PONG");
+  other.expect("MULTI\n", "+OK\r\n");
+  for (const std::string& sent :
+       {std::string(foreign).insert(sizeof "WRITE", "INMULTI "), std::string("EXEC\n")})
+    EXPECT_THAT(other.ask(sent), StartsWith("-UNKNOWN this ticket"));
 }
 
 TEST_F(Ticketed, NothingChangesWithoutAnIdentity) {

@@ -39,7 +39,7 @@ class Transaction {
 
   bool spoiled = false;  // A command was rejected, so EXEC must do nothing.
   bool has_ticket = false;
-  bool is_in_doubt = false;  // A ticket was refused, so this may be the copy of one that was applied.
+  std::string_view doubt;  // The error of a refused ticket. This may be the copy of one that was applied.
 
  private:
   void keep(Words words);
