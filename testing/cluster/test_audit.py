@@ -12,15 +12,17 @@ from harness import eventually, tidecast
 from resp_client import ticketed
 from test_secured_commands import lab, login  # noqa: F401 (fixtures)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixtures)
+from tidecast import Client
 
 LIMITED = {"gateway": "write=exposure:* write=order:* name=g",
+           "clerk": "write=own:* read=own:*",
            "branch": "read=acct:7:*"}
 
 
 @pytest.fixture
 def files(plain_files, monkeypatch):  # noqa: F811
     with plain_files["passwords_file"].open("a") as passwords:
-        for user, role in [("gateway", "write"), ("branch", "read")]:
+        for user, role in [("gateway", "write"), ("clerk", "write"), ("branch", "read")]:
             monkeypatch.setitem(SECRETS, user, f"secret-of-{user}")
             passwords.write(f"{user} {role} {SECRETS[user]} {LIMITED[user]}\n")
     return plain_files
@@ -47,7 +49,7 @@ def test_only_a_user_who_may_change_all_its_keys_may_declare_a_layout(lab, conne
                             (gateway, "LAYOUTAFTER 0 DROP limit:?"), (branch, "LAYOUT limit:? INT")]:
         with pytest.raises(redis.exceptions.NoPermissionError):
             client.execute_command(command)
-    assert len(branch.execute_command("LAYOUTS")) == 4
+    assert len(gateway.execute_command("LAYOUTS")) == 4
     eventually(lambda: "user 'gateway' runs LAYOUT 'order:1' 'INT'" in lab.log(0))
 
 
@@ -176,3 +178,43 @@ def test_a_limited_user_leaves_room_for_the_layouts_of_others(connect):
             gateway.execute_command("LAYOUT", f"order:{kind}:?", *fields)
     connect("desk").execute_command("LAYOUT", "limit:?", *fields)
     gateway.execute_command("LAYOUTAFTER 0 DROP order:0:?")
+
+
+def test_a_limited_reader_is_shown_only_the_layouts_of_its_keys(lab, files, connect):  # noqa: F811
+    desk, branch, key = connect("desk"), connect("branch"), "tidecast:layouts"
+    wide = " ".join(f"f{field:063} INT" for field in range(256))
+    own = ["acct:?:limit INT", "?:7:used n INT", f"acct:7:wide:? {wide}"]
+    cursor = branch.execute_command("CHANGES NOW PREFIX acct:7:")[0]
+    for layout in ("rival:bid rival_price INT", own[0], "acct:8:rival INT", *own[1:], "acct:70:rival INT"):
+        desk.execute_command(f"LAYOUT {layout}")
+    last = desk.execute_command(*ticketed(desk, "PUTINT", "acct:7:limit", 5))
+
+    branch.execute_command("READAFTER", last, "acct:7:limit")
+    assert [line.decode() for line, *_ in branch.execute_command("LAYOUTS")[1:]] == own
+    entry = branch.execute_command("READ", key)[1]
+    assert entry.count(b"\n") == 1 + len(own) and b"rival" not in entry
+    assert branch.execute_command("READ", *[key] * 200)[1:] == [entry] * 200  # A large read.
+    assert branch.execute_command("READRANGE", key, 20, 99, key, 0, 8)[1:] == [entry[20:119], entry[:8]]
+    writes = branch.execute_command("CHANGES", cursor, "PREFIX", "acct:7:", "IMPORTS")[2]
+    shown = [change[2] for *_, changes in writes for change in changes if change[1] == key.encode()]
+    assert shown[-1] == entry and not any(b"rival" in each for each in shown)
+    assert b"rival" in desk.execute_command("READ", key)[1]
+
+    client = Client([lab.address(0)], user="branch", password=SECRETS["branch"], read_timeout=30,
+                    tls_ca=str(files["tls_certificate"]))
+    with client, client.mirror("acct:7:", staleness=30) as mirror:
+        assert client.layouts() == own and mirror.read(key, after=last).values == [entry]
+        desk.execute_command("LAYOUT rival:ask INT")
+        desk.execute_command("LAYOUT ?:7:used n INT more INT")
+        last = desk.execute_command(*ticketed(desk, *"PUTFIELDS acct:7:used 2 n 1 more 2".split()))
+        for source in (client, mirror):
+            assert source.read_records("acct:7:used", after=last).records == [{"n": 1, "more": 2}]
+            assert b"rival" not in source.read(key).values[0]
+
+
+def test_no_guard_or_refusal_tells_of_a_hidden_layout(connect):
+    connect("desk").execute_command("LAYOUT rival:bid price INT")
+    for command in ("WRITE EQUALS tidecast:layouts 9 x", "LAYOUT rival:bid other INT", "LAYOUT ?:bid INT",
+                    "LAYOUT rival:bid price INT"):
+        with pytest.raises(redis.exceptions.NoPermissionError):
+            connect("clerk").execute_command(command)

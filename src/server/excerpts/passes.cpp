@@ -3,7 +3,6 @@
 #include "base/feed_format.hpp"
 #include "base/start_thread.hpp"
 #include "excerpts/picker.hpp"
-#include "snapshot/excerpt.hpp"
 
 namespace tidecast::excerpts {
 namespace {
@@ -22,8 +21,9 @@ snapshot::Scan scan_of(Picker& picker) { return std::bind_front(&Picker::scan, &
 struct Passes::Request {
   enum class State : std::uint8_t { waiting, riding, ended };
 
-  Request(const std::vector<std::string>& prefixes, std::atomic<std::size_t>& held)
-      : excerpt(prefixes), bytes_held(held) {}
+  Request(const std::vector<std::string>& prefixes, const snapshot::Excerpt::ShowLayouts& show,
+          std::atomic<std::size_t>& held)
+      : excerpt(prefixes, show), bytes_held(held) {}
   Request(const Request&) = delete;
   ~Request() { bytes_held -= charged; }
 
@@ -50,19 +50,19 @@ struct Passes::Request {
 };
 
 void Passes::send_alone(const std::vector<std::string>& prefixes, const Sink& sink,
-                        const std::stop_token& stop) {
+                        const std::stop_token& stop, const snapshot::Excerpt::ShowLayouts& show) {
   Picker picker(table_, prefixes);
-  snapshot::ExcerptWriter excerpt(prefixes, sink);
+  snapshot::ExcerptWriter excerpt(prefixes, sink, show);
   const bool wants_all = std::ranges::any_of(prefixes, &std::string::empty);
   send_([&](Bytes piece) { excerpt.take(piece); }, stop, wants_all ? nullptr : scan_of(picker));
 }
 
 bool Passes::send_shared(const std::vector<std::string>& prefixes, const Sink& sink,
-                         const std::stop_token& stop) {
+                         const std::stop_token& stop, const snapshot::Excerpt::ShowLayouts& show) {
   if (std::ranges::any_of(prefixes, &std::string::empty)) return false;
   const bool scans_table = !Picker::are_covered(table_, prefixes);
   Line& line = lines_[scans_table ? 1 : 0];
-  const auto request = std::make_shared<Request>(prefixes, bytes_held_);
+  const auto request = std::make_shared<Request>(prefixes, show, bytes_held_);
   std::unique_lock lock(mutex_);
   if (!line.thread.joinable()) {
     line.thread = start_thread("excerpts", cores_, [this, &line, scans_table](const std::stop_token& ended) {

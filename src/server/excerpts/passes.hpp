@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "snapshot/excerpt.hpp"
 #include "snapshot/scanner.hpp"
 
 namespace tidecast::excerpts {
@@ -31,8 +32,10 @@ class Passes {
   // Both block until the sink has the excerpt's steps, and throw an Error for the client.
 
   // False if it is too large. The sink has then had only idle steps.
-  bool send_shared(const std::vector<std::string>& prefixes, const Sink& sink, const std::stop_token& stop);
-  void send_alone(const std::vector<std::string>& prefixes, const Sink& sink, const std::stop_token& stop);
+  bool send_shared(const std::vector<std::string>& prefixes, const Sink& sink, const std::stop_token& stop,
+                   const snapshot::Excerpt::ShowLayouts& show = {});
+  void send_alone(const std::vector<std::string>& prefixes, const Sink& sink, const std::stop_token& stop,
+                  const snapshot::Excerpt::ShowLayouts& show = {});
 
  private:
   struct Request;

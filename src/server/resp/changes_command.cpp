@@ -213,7 +213,8 @@ Wait Session::changes(Words words) {
     case feed::Consumer::Step::match: return Wait::match;
     case feed::Consumer::Step::reply: break;
   }
-  const Bytes writes = context_.desk.output.bytes();
+  const Bytes output = context_.desk.output.bytes();
+  const Bytes writes = raw_reader_ ? output : shown_writes(scope_, output, context_.shown_writes);
   std::size_t size = writes.size() * (spreads_changes_ ? kSpreading : 1);
   const bool gives_names = !is_raw() && !writes.empty();
   if (gives_names && !learn_layouts(context_, last_of(writes))) {

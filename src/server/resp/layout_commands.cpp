@@ -146,6 +146,10 @@ Wait Session::advance_declaration(Words words, const writes::Declarer& declarer)
 
   if (declarer.after.value > outcome.number)
     fail("ERR no write has had the number {} yet", declarer.after.value);
+  // Only a declaration that holds already needs no right to write, and no refusal may tell of hidden layouts.
+  if (hides_layouts(scope_) &&
+      !(shows(scope_, declaration.pattern()) && in_force->of_pattern(declaration.pattern().text())))
+    scope_.check_write(declaration.pattern());
   const Declaration::Step step = declaring_->declaration.step(*in_force, outcome.number);
   if (!step.scan && !step.next) return end();
   scope_.check_write(declaration.pattern());
@@ -183,7 +187,9 @@ Wait Session::list_layouts(Words /*words*/) {
   const std::uint64_t wanted = replies_.last_written();
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
   patience_.stop();
-  const layouts::Layouts& all = *context_.layouts.take(reading.values[0]);
+  const layouts::Layouts& stored = *context_.layouts.take(reading.values[0]);
+  const std::optional own = hides_layouts(scope_) ? std::optional(shown_to(scope_, stored)) : std::nullopt;
+  const layouts::Layouts& all = own ? *own : stored;
   if (!writer_.connection->has_memory_for_reply(all.entry().size() +
                                                 (2 + 4 * all.all().size()) * Encoder::kMostFraming))
     return Wait::memory;

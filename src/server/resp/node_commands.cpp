@@ -188,11 +188,13 @@ Wait Session::export_keys(Words words) {
   Services& services = context_.services;
   const Ration::Share place = take_place(services.exports, writer_.user, role_);
   if (!log_command(words)) return Wait::later;
-  launch(with_file([&services, prefixes, place, user = writer_.user, role = role_](
+  snapshot::Excerpt::ShowLayouts show;
+  if (hides_layouts(scope_)) show = std::bind_front(shown_change, scope_);
+  launch(with_file([&services, prefixes, place, show, user = writer_.user, role = role_](
                        const Sink& sink, const std::stop_token& stop) {
-           if (services.passes.send_shared(prefixes, sink, stop)) return std::nullopt;
+           if (services.passes.send_shared(prefixes, sink, stop, show)) return std::nullopt;
            const Ration::Share large = take_place(services.large_exports, user, role);
-           services.passes.send_alone(prefixes, sink, stop);
+           services.passes.send_alone(prefixes, sink, stop, show);
            return std::nullopt;
          }),
          BackgroundCommand::Output::bulk_strings);

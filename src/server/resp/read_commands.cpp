@@ -221,6 +221,7 @@ struct LargeRead {
   std::size_t most_bytes = 0;            // Of its page, which may have grown since it was measured.
   std::shared_ptr<const layouts::Layouts> known;  // For a plain connection.
   layouts::Version version{};
+  std::shared_ptr<const ShownEntry> shown{};  // For a login from which layouts are hidden.
   Ages ages{};
 
   Age age_of(const Reading& reading) const { return ages.is_shown() ? Age(reading.age_us) : std::nullopt; }
@@ -271,7 +272,6 @@ struct LargeRead {
       encoded.clear();
     };
     const auto get_encoder = [&] { return Encoder(encoded, resp3); };
-    const auto read_ranges = [&] { return reader.read_ranges_after(after, ranges); };
     if (search) {
       const std::vector<std::string_view> names(search->parts.begin(), search->parts.end());
       // `after` is the number at which the cursor was checked, so the reader checks it from there on.
@@ -284,16 +284,20 @@ struct LargeRead {
             reader, stop, [&] { return reader.read_ranges_after(page.sequence, {layouts::kVersionRange}); }));
       }
       encode(page, age_of(page), known.get(), get_encoder, flush);
-    } else if (known) {
-      ranges.push_back(layouts::kVersionRange);
-      const Reading reading = read_patiently(reader, stop, read_ranges);
-      check_version(reading);
-      encode_plain(reading, age_of(reading), *known, std::span(ranges).first(keys.size()), parts, get_encoder,
-                   flush);
-    } else {
-      const Reading reading = read_patiently(reader, stop, read_ranges);
-      encode_raw(reading, age_of(reading), parts, get_encoder(), flush);
+      return std::nullopt;
     }
+    std::vector<Range> asked = ranges;
+    const std::optional hidden = shown ? ShownEntry::ask_for_version(asked) : std::nullopt;
+    if (known) asked.push_back(layouts::kVersionRange);
+    Reading reading = read_patiently(reader, stop, [&] { return reader.read_ranges_after(after, asked); });
+    if (known) check_version(reading);
+    ShownEntry::Values values;
+    if (hidden) {
+      if (layouts::version_of(reading.values[*hidden]) != shown->version) refuse(table::Viewer::kBusy);
+      shown->put_in(reading, ranges, SIZE_MAX, values);
+    }
+    known ? encode_plain(reading, age_of(reading), *known, ranges, parts, get_encoder, flush)
+          : encode_raw(reading, age_of(reading), parts, get_encoder(), flush);
     return std::nullopt;
   }
 };
@@ -316,7 +320,8 @@ Wait Session::read_range_after(Words words) {
 
 void Session::check_scope(Reader::Ranges ranges) const {
   if (scope_.readable.empty()) return;
-  for (const Range& range : ranges) scope_.check_read(range.key);
+  for (const Range& range : ranges)
+    if (range.key != layouts::kLayoutsKey) scope_.check_read(range.key);
 }
 
 Wait Session::read_or_queue(SequenceNumber after, Reader::Ranges ranges) {
@@ -337,16 +342,20 @@ Wait Session::serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<
   cut.assign(ranges.begin(), ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);
   const bool is_plain = !is_raw();
+  const std::optional hidden = hides_layouts(scope_) ? ShownEntry::ask_for_version(cut) : std::nullopt;
   if (is_plain) cut.push_back(layouts::kVersionRange);
-  const Reading reading = read_table(after, cut);
+  Reading reading = read_table(after, cut);
   const std::uint64_t wanted = std::max(after.value, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
   std::size_t names_size = 0;  // At most.
+  if ((is_plain || hidden) &&
+      layouts::version_of(reading.values[hidden.value_or(cut.size() - 1)]) != context_.names.version()) {
+    const Reading later = context_.names.refresh(reading.sequence, ranges_of(context_.reader));
+    return later ? serve_read(after, ranges, parts) : refuse_read(later, wanted);
+  }
+  if (hidden)
+    context_.shown_entries.of(scope_, context_.names)->put_in(reading, ranges, share, context_.shown_values);
   if (is_plain) {
-    if (context_.names.is_outdated_by(reading)) {
-      const Reading later = context_.names.refresh(reading.sequence, ranges_of(context_.reader));
-      return later ? serve_read(after, ranges, parts) : refuse_read(later, wanted);
-    }
     const plain::Values shown(context_.names.layouts(), reading.sequence.value);
     for (const Range& range : ranges) names_size += shown.overhead(range.key);
   }
@@ -383,6 +392,7 @@ Wait Session::start_large_read(SequenceNumber after, Reader::Ranges ranges,
   job.ages = ages_;
   for (const Range& range : ranges) job.keys.emplace_back(range.key);
   if (!is_raw()) job.show_plain(context_.names);
+  if (hides_layouts(scope_)) job.shown = context_.shown_entries.of(scope_, context_.names);
   launch(std::move(job), BackgroundCommand::Output::encoded);
   context_.memory.charge(large_read_bytes_ = most_bytes);
   return Wait::turn;

@@ -18,6 +18,10 @@ struct Scope {
   std::string user{};
   std::uint8_t keep_free = 0;  // Its writes leave so many percent of the capacity to others.
 
+  [[gnu::always_inline]] bool may_read(std::string_view key) const {
+    return readable.empty() || grants_one(readable, key) || grants_one(writable, key);
+  }
+
   // All throw an Error for the client.
   [[gnu::always_inline]] void check_write(std::string_view key) const {
     if (!writable.empty() && !grants_one(writable, key))
@@ -29,9 +33,7 @@ struct Scope {
       fail("NOPERM this user may not change every key of {}", quote(keys.text()));
   }
   [[gnu::always_inline]] void check_read(std::string_view key) const {
-    if (!readable.empty() && !grants_one(readable, key) && !grants_one(writable, key) &&
-        key != layouts::kLayoutsKey)
-      fail("NOPERM this user may not read {}", quote(key));
+    if (!may_read(key)) fail("NOPERM this user may not read {}", quote(key));
   }
   void check_read_under(std::string_view prefix) const {
     if (!readable.empty() && !grants_all_under(readable, prefix) && !grants_all_under(writable, prefix))

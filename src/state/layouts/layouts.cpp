@@ -126,8 +126,12 @@ Layouts Layouts::with(const Layout& layout) const {
 }
 
 Layouts Layouts::without(std::string_view pattern) const {
-  std::vector<Layout> layouts = layouts_;
-  std::erase_if(layouts, [&](const Layout& each) { return each.pattern().text() == pattern; });
+  return only([&](const Layout& each) { return each.pattern().text() != pattern; });
+}
+
+Layouts Layouts::only(const std::function<bool(const Layout&)>& keeps) const {
+  std::vector<Layout> layouts;
+  std::ranges::copy_if(layouts_, std::back_inserter(layouts), keeps);
   return of(std::move(layouts));
 }
 

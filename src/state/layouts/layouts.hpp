@@ -5,13 +5,14 @@
 // words`.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "layouts/layout.hpp"
 
 namespace tidecast::layouts {
 
-// In Space::user. Only LAYOUT writes it, and every login may read it.
+// In Space::user. Only LAYOUT writes it. Every login may read the part that concerns its keys.
 constexpr std::string_view kLayoutsKey = "tidecast:layouts";
 
 // The entry's first eight bytes, which are a hash of the rest. With no entry it is `none`.
@@ -48,6 +49,7 @@ class Layouts {
   // another or one of Tidecast's own keys, or passes a limit.
   Layouts with(const Layout& layout) const;
   Layouts without(std::string_view pattern) const;
+  Layouts only(const std::function<bool(const Layout&)>& keeps) const;
 
  private:
   using Places = std::vector<std::uint8_t>;

@@ -65,6 +65,11 @@ void Excerpt::add(writes::Change change) {
     change.bytes =
         change.bytes.first(std::min(change.bytes.size(), table::kUnfinished.size() - change.offset));
   }
+  std::string shown;
+  if (show_layouts_ && change.key == layouts::kLayoutsKey) {
+    shown = show_layouts_(change.kind == writes::ChangeKind::put, to_text(change.bytes));
+    change.bytes = to_bytes(shown);
+  }
   const std::size_t start = steps_.size();
   ExcerptStep::append(steps_, static_cast<std::uint16_t>(change.kind), change.key, change.offset,
                       change.bytes);
@@ -80,8 +85,8 @@ void Excerpt::finish(Sequence end) {
   ExcerptStep::append(steps_, ExcerptStep::kEnd, {}, end.value);
 }
 
-ExcerptWriter::ExcerptWriter(std::vector<std::string> prefixes, Sink sink)
-    : excerpt_(std::move(prefixes)),
+ExcerptWriter::ExcerptWriter(std::vector<std::string> prefixes, Sink sink, Excerpt::ShowLayouts show)
+    : excerpt_(std::move(prefixes), std::move(show)),
       reader_([this](const writes::Change& change) { excerpt_.add(change); },
               [this, sink = std::move(sink)](std::optional<Sequence> end) {
                 Buffer& steps = excerpt_.steps();

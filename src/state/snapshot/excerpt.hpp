@@ -33,7 +33,11 @@ class ChangeReader {
 // Makes steps of the changes that concern its prefixes.
 class Excerpt {
  public:
-  explicit Excerpt(std::vector<std::string> prefixes) : prefixes_(std::move(prefixes)) {}
+  // Gives the bytes to show for a change to the layouts' entry, which is a put or not.
+  using ShowLayouts = std::function<std::string(bool, std::string_view)>;
+
+  explicit Excerpt(std::vector<std::string> prefixes, ShowLayouts show = {})
+      : prefixes_(std::move(prefixes)), show_layouts_(std::move(show)) {}
 
   const std::vector<std::string>& prefixes() const { return prefixes_; }
   // Each key that concerns it starts with one of these.
@@ -46,6 +50,7 @@ class Excerpt {
 
  private:
   const std::vector<std::string> prefixes_;
+  const ShowLayouts show_layouts_;
   Buffer steps_;
   std::uint64_t checksum_ = 0;
 };
@@ -53,7 +58,7 @@ class Excerpt {
 // Gives the sink the steps of each block of a snapshot, or an idle step if there are none.
 class ExcerptWriter {
  public:
-  ExcerptWriter(std::vector<std::string> prefixes, Sink sink);
+  ExcerptWriter(std::vector<std::string> prefixes, Sink sink, Excerpt::ShowLayouts show = {});
   ExcerptWriter(const ExcerptWriter&) = delete;
 
   // Any piece of the stream, preamble included.
