@@ -132,6 +132,19 @@ def test_a_mirror_follows_a_real_import(lab):
         eventually(lambda: attempt(mirror.read, "limit:42", "limit:43") == "importing")
 
 
+def test_a_mirror_keeps_its_bound_on_a_node_with_a_wider_one_and_then_leaves_it(start_lab):
+    lab = start_lab(5, settings={**STEADY, "5:timers.staleness": "600s"})
+    writer = lab.client()
+    first = writer.call("PUT", "halt", "no")
+    with connect(lab).mirror("halt", staleness=1) as mirror:
+        eventually(lambda: attempt(mirror.read, "halt", after=first) == [b"no"])
+        lab.run("partition", 5)
+        writer.call("PUT", "halt", "yes")
+        time.sleep(1.1)
+        assert attempt(mirror.read, "halt") in ("lagging", [b"yes"])
+        eventually(lambda: attempt(mirror.read, "halt") == [b"yes"])
+
+
 def test_a_mirror_refuses_rather_than_show_or_lack_an_unacknowledged_write(start_lab):
     lab = start_lab(5, "--machine-faults", settings={"timers.election": "5s"})
     writer, replica = lab.client(), lab.client(5)

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/interruptible.hpp"
+#include "client/numbers_read.hpp"
 #include "table/import_marker.hpp"
 
 namespace tidecast::client {
@@ -17,18 +18,33 @@ bool is_own(const Change& change) {
 }  // namespace
 
 Event<Change> ChangeNames::take(const Event<Change>& write) {
-  write_ = write.sequence;
-  if (std::ranges::none_of(write.changes, is_own)) [[likely]]
-    return write;
-  shown_.clear();
-  for (const Change& change : write.changes) {
-    if (change.key == layouts::kLayoutsKey) {
-      is_current_ = change.kind == Change::Kind::put;
-      if (is_current_) fields_.take(change.bytes);
+  std::span<const Change> changes = write.changes;
+  if (std::ranges::any_of(changes, is_own)) [[unlikely]] {
+    for (const Change& change : changes) {
+      if (change.key == layouts::kLayoutsKey)
+        news_ = {change.kind == Change::Kind::put, std::string(change.bytes)};
     }
-    if (prefixes_.cover(change.key)) shown_.push_back(change);
+    const auto is_shown = [&](const Change& change) { return prefixes_.cover(change.key); };
+    if (std::ranges::none_of(changes, is_shown)) return {};
+    shown_.clear();
+    std::ranges::copy_if(changes, std::back_inserter(shown_), is_shown);
+    changes = shown_;
   }
-  return {write.sequence, write.unix_us, shown_};
+  write_ = write.sequence;
+  if (news_ || read_at_) [[unlikely]]
+    catch_up();
+  return {write.sequence, write.unix_us, changes};
+}
+
+void ChangeNames::catch_up() {
+  if (const std::optional<News> news = std::exchange(news_, std::nullopt)) {
+    is_current_ = news->is_whole;
+    if (is_current_) fields_.take(news->entry);
+    read_at_.reset();
+  } else if (read_at_ && write_.value >= *read_at_) {
+    is_current_ = vouches(write_.value, *read_at_);
+    read_at_.reset();
+  }
 }
 
 // Apart from the client's own reads, whose refusals are for the program.
@@ -51,6 +67,7 @@ void ChangeNames::fetch() {
     std::this_thread::sleep_for(kBetweenTries);
   }
   is_current_ = true;
+  read_at_ = last.sequence.value;
 }
 
 Record ChangeNames::record(const Change& change) {

@@ -115,6 +115,7 @@ Fields Connection::take_info(const Reply& reply) {
                .is_primary = info.text("role") == "primary",
                .is_serving = info.number("serving") != 0,
                .checks_times = !info.text("feed_checks").empty(),
+               .staleness = info.number("staleness_us") * 1us,
                .heard = Clock::now()};
   require_address(identity_.primary);
   if (identity_.is_primary && identity_.epoch == 0 && identity_.cluster.empty()) malformed();

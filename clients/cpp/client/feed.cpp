@@ -15,6 +15,7 @@ constexpr Duration kLongestRoundTrip = 1s;
 constexpr int kMostTolerance = 1024;
 // Each look for a better node may cost a timeout, so they get rarer while none is found.
 constexpr Duration kLeastStay = 10s, kMostStay = 10min;
+constexpr Duration kLeastAgedStay = 100ms;
 constexpr Duration kLeastRest = 20ms, kMostRest = 80ms;
 constexpr std::size_t kMostProofs = 1024;
 // After a reply this large, a second request keeps the node working while the next one is received.
@@ -24,6 +25,12 @@ FeedBroken other_book(std::string_view refusal, const Cursor& cursor) {
   return {FeedBroken::Cause::other_book,
           {},
           fmt::format("{}. That node is not of cluster {}", refusal, to_string(cursor.book))};
+}
+
+// A node that does not say, as none did before 0.10.0, may be as old as its bound allows.
+Duration age_in(const Reply& reply, const Identity& node) {
+  if (reply.items.size() < 5) return node.staleness;
+  return std::min<std::uint64_t>(reply.number_at(4), std::chrono::years(1) / 1us) * 1us;
 }
 
 }  // namespace
@@ -41,6 +48,7 @@ std::optional<Bytes> Feed::next(Instant deadline) {
   do {
     try {
       if (link_) judge_link();
+      if (link_) judge_age();
       if (!link_) {
         const auto node = rota_.next(cluster_.roster().nodes(), round_.needs_everyone());
         node ? connect(*node) : end_round(deadline);
@@ -107,6 +115,8 @@ void Feed::begin_link(Connection connection, Duration patience) {
       {.wait = options_.wait, .round_trip = round_trip_, .patience = patience, .tolerance = tolerance_},
       Clock::now());
   link_.emplace(Link{std::move(connection), pace, is_last_resort});
+  link_->awaits_ok = options_.most_age.has_value();
+  if (link_->awaits_ok) link_->connection.queue({"CLIENT", "AGES"});
   ask(start_.empty() ? to_string(cursor_) : start_);
   link_->connection.send();
 }
@@ -190,6 +200,7 @@ const Reply* Feed::try_receive() {
   Connection& connection = link_->connection;
   const auto is_in_reach = [](const Roster::Node& node) { return node.is_voter && node.was_reached; };
   while (const Reply* const reply = connection.try_receive()) {
+    if (std::exchange(link_->awaits_ok, false)) continue;
     const std::string primary = connection.identity().primary;
     if (!link_->checkup.take(cluster_, connection, *reply)) return reply;
     // This holds the feed up, so a consumer that may have no route to the voters tries each primary once.
@@ -221,11 +232,12 @@ Bytes Feed::accept(const Reply& reply) {
   if (has_moved || time > 0) time_ = {link.cluster, time.value_or(0)};
   start_.clear();
   epoch_ = std::max(epoch_, link.epoch);
-  prove(asked, newest);
+  link.age = newest ? age_in(reply, link.connection.identity()) : Duration{};
+  prove(asked, newest, link.age);
 
   const Instant now = Clock::now();
   Pace::Progress progress{
-      .has_moved = has_moved, .is_large = is_large, .is_at_tail = fresh_as_of_ > asked - kMostLag};
+      .has_moved = has_moved, .is_large = is_large, .is_at_tail = level_as_of_ > asked - kMostLag};
   if (newest) progress.backlog = *newest - std::min(*newest, cursor_.sequence.value);
   link.pace.on_reply(now, progress);
   link.has_served = true;
@@ -246,14 +258,16 @@ Bytes Feed::accept(const Reply& reply) {
 
 // Proofs outlast their node. A later one with no higher number replaces them, since a power cut may have
 // discarded theirs.
-void Feed::prove(Instant asked, std::optional<std::uint64_t> newest) {
+void Feed::prove(Instant asked, std::optional<std::uint64_t> newest, Duration age) {
   if (newest) {
     while (!proofs_.empty() && (proofs_.size() == kMostProofs || proofs_.back().newest.value >= *newest))
       proofs_.pop_back();
-    proofs_.push_back({asked, {*newest}});
+    proofs_.push_back({asked, {*newest}, age});
   }
-  for (; !proofs_.empty() && proofs_.front().newest <= cursor_.sequence; proofs_.pop_front())
-    fresh_as_of_ = proofs_.front().asked;
+  for (; !proofs_.empty() && proofs_.front().newest <= cursor_.sequence; proofs_.pop_front()) {
+    level_as_of_ = proofs_.front().asked;
+    fresh_as_of_ = std::max(fresh_as_of_, level_as_of_ - proofs_.front().age);
+  }
 }
 
 void Feed::on_error(const Reply& reply) {
@@ -312,6 +326,19 @@ void Feed::judge_link() {
   }
   tolerance_ = std::min(2 * tolerance_, kMostTolerance);
   leave(fmt::format("{}: it is {}", server, verdict == Pace::Verdict::slow ? "too slow" : "behind"));
+}
+
+// A node with a wide bound goes on serving for long after it has lost the primary. All may be as old, so the
+// looks for a better one get rarer.
+void Feed::judge_age() {
+  const Link& link = *link_;
+  if (!options_.most_age || link.age <= *options_.most_age) return;
+  const Duration stayed = Clock::now() - link.began;
+  if (stayed < aged_stay_) return;
+  const bool was_sound = stayed > 2 * aged_stay_ + kLeastStay;
+  aged_stay_ = was_sound ? kLeastAgedStay : std::clamp(2 * aged_stay_, kLeastAgedStay, kMostStay);
+  round_.on_put_off(link.connection.server(), link.connection.identity());
+  leave(fmt::format("{}: its data is {} ms old", link.connection.server(), link.age / 1ms));
 }
 
 void Feed::leave(std::string why) {

@@ -18,6 +18,8 @@ struct FeedOptions {
   bool raw = false;                   // Log records from voters, in place of packed writes from any node.
   Duration wait = 100ms;              // How long a node may keep a request while it has no write for it.
   std::size_t in_flight = 1;          // More cover a long round trip, but make fresh_as_of() older.
+  // It asks nodes for the age of their data, and now and then leaves one whose data is older than this.
+  std::optional<Duration> most_age{};
   // Once three voters lack the next write, how long to wait for others that are down or refuse.
   Duration waits_for_the_rest = 2s;
   // What it takes to give a write up after that wait. Raw records always take a majority.
@@ -58,7 +60,7 @@ class Feed {
   // After all that next() has given. Once that has given anything, the cursor's own write is acknowledged.
   const Cursor& cursor() const { return cursor_; }
   const CursorTime& time() const { return time_; }
-  // The cursor covers all that a read would have seen which began at that time.
+  // The cursor covers all that a read on any node would have seen which began at that time.
   Instant fresh_as_of() const { return fresh_as_of_; }
   // Why the last node was left or passed over.
   const std::string& trouble() const { return trouble_; }
@@ -81,12 +83,15 @@ class Feed {
     ClusterId cluster = parse_cluster_id(connection.identity().cluster).value_or(ClusterId{});
     Instant began = Clock::now();
     bool has_served = false;
+    bool awaits_ok = false;  // For CLIENT AGES.
+    Duration age{};          // Of the node's data, at its last reply.
   };
 
-  // The node's table had reached `newest` at or after `asked`.
+  // The node's table had reached `newest` at or after `asked`, and was then `age` old at most.
   struct Proof {
     Instant asked;
     Sequence newest;
+    Duration age;
   };
 
   using Term = std::pair<std::uint64_t, std::string>;
@@ -101,9 +106,10 @@ class Feed {
   const Reply* await_reply(Instant deadline);
   const Reply* try_receive();
   Bytes accept(const Reply& reply);
-  void prove(Instant asked, std::optional<std::uint64_t> newest);
+  void prove(Instant asked, std::optional<std::uint64_t> newest, Duration age);
   void on_error(const Reply& reply);
   void judge_link();
+  void judge_age();
   void leave(std::string why);
 
   Cluster& cluster_;
@@ -112,7 +118,8 @@ class Feed {
   Cursor cursor_;
   CursorTime time_ = options_.time;
   Instant fresh_as_of_ = Instant::min();
-  std::deque<Proof> proofs_;  // That the cursor has yet to reach.
+  Instant level_as_of_ = Instant::min();  // The same, for a read on the node that it followed.
+  std::deque<Proof> proofs_;              // That the cursor has yet to reach.
   Epoch epoch_;
   Term surveyed_;  // The last whose primary it tried to ask for the voters.
   std::optional<Link> link_;
@@ -123,6 +130,7 @@ class Feed {
   int tolerance_ = 1;      // It doubles with each slow node, since the next may be no better.
   Duration rest_;          // Between rounds.
   Duration stay_;          // On a last resort.
+  Duration aged_stay_{};   // On a node whose data is too old.
   std::optional<Instant> lacked_since_;
   bool was_login_refused_ = false;
   std::string trouble_ = "no node has answered";

@@ -71,7 +71,9 @@ struct ValueFeed::State {
   Mirror mirror;
   client::MirrorFeed feed;
   std::vector<std::optional<std::string_view>> page{};
-  layouts::FieldReader fields{};
+  // The last are the newest. The others stay until the next write, since records point into them.
+  std::vector<std::shared_ptr<const layouts::Layouts>> layouts{layouts::decode(std::nullopt)};
+  layouts::Version version = layouts::Version::none;  // Of the entry that those came from.
   client::Owner owner{};
 };
 
@@ -158,7 +160,10 @@ std::optional<Event<Change>> ChangeFeed::next(std::chrono::microseconds timeout)
     if (const Event<Change>* const write = state_->stream.peek(deadline)) {
       state_->shown->on_acknowledged(write->sequence);
       state_->stream.pop();
-      if (const Event<Change> shown = state_->names.take(*write); !shown.changes.empty()) return shown;
+      const Event<Change> shown = state_->names.take(*write);
+      if (shown.changes.empty()) continue;
+      state_->stream.hold();
+      return shown;
     }
   } while (!state_->stream.is_drained() || deadline.left() > 0s);
   return std::nullopt;
@@ -195,7 +200,9 @@ ValueFeed::~ValueFeed() = default;
 std::optional<Event<Update>> ValueFeed::next(std::chrono::microseconds timeout) {
   state_->owner.claim();
   const auto write = state_->feed.next(client::Deadline(timeout));
-  if (write) state_->shared->shown->on_acknowledged(write->sequence);
+  if (!write) return write;
+  state_->shared->shown->on_acknowledged(write->sequence);
+  state_->layouts.erase(state_->layouts.begin(), state_->layouts.end() - 1);
   return write;
 }
 
@@ -206,8 +213,11 @@ Mirror& ValueFeed::mirror() { return state_->mirror; }
 Record ValueFeed::record(std::string_view key, std::optional<std::string_view> value) {
   state_->owner.claim();
   state_->feed.require_whole();
-  state_->fields.take(state_->shared->copy.values().value(layouts::kLayoutsKey));
-  return {layouts::active_at(state_->fields.layouts(), key), value};
+  auto& known = state_->layouts;
+  const auto entry = state_->shared->copy.values().value(layouts::kLayoutsKey);
+  if (layouts::version_of(entry) != state_->version) known.push_back(layouts::decode(entry));
+  state_->version = layouts::version_of(entry);
+  return {layouts::active_at(*known.back(), key), value};
 }
 
 Contents ValueFeed::contents(std::uint64_t page) {

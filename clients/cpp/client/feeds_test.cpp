@@ -4,9 +4,11 @@
 #include <map>
 #include <set>
 
+#include "base/discard_gap.hpp"
 #include "base/test_scratch.hpp"
 #include "client/mirror_copy.hpp"
 #include "client/test_node.hpp"
+#include "layouts/layouts.hpp"
 #include "table/spans.hpp"
 
 namespace tidecast::client {
@@ -28,6 +30,8 @@ class FeedsTest : public testing::Test {
     node.override_with([this](const Reply& command) -> std::optional<std::string> {
       if (command.items[0] == "EXPORT") return export_reply();
       if (command.items[0] == "CHANGES") return changes_reply(*command.items[1]);
+      if (command.items[0] == "READRANGEAFTER")
+        return layouts_reply(command.items.size() > 4 && command.items[4] == "8");
       if (command.items[0] == "DISCARDS") return discards_reply();
       return std::nullopt;
     });
@@ -74,6 +78,18 @@ class FeedsTest : public testing::Test {
 
   ValueFeed follow(std::string cursor = "") { return client.follow({{"k"}, file, std::move(cursor), 30s}); }
 
+  // Returns the entry, which the node's reads then give at that number.
+  std::string declare(std::uint64_t number, std::vector<std::string_view> words) {
+    words.insert(words.begin(), "k:?");
+    layouts::Layout layout(words);
+    layout.is_active = true;
+    const layouts::Layouts made = layouts::Layouts().with(layout);
+    const std::lock_guard lock(mutex);
+    declared = {number, made.entry()};
+    return made.entry();
+  }
+
+  std::pair<std::uint64_t, std::string> declared;
   std::function<void()> on_export = [] {};
   std::atomic<std::uint64_t> oldest = 0;  // A feed cannot begin before it.
   std::mutex mutex;
@@ -86,7 +102,12 @@ class FeedsTest : public testing::Test {
   ScriptedNode node{{}, "node:7\r\nserving:1\r\ncluster_id:000000000000b00c"};
   Client client{options({node.server()})};
 
- private:
+  std::string layouts_reply(bool is_version) {
+    const std::lock_guard lock(mutex);
+    return fmt::format("*2\r\n:{}\r\n{}", declared.first,
+                       bulk(to_bytes(declared.second.substr(0, is_version ? 8 : SIZE_MAX))));
+  }
+
   std::string discards_reply() {
     const std::lock_guard lock(mutex);
     if (!spans) return "-STALE no_primary 0";
@@ -142,6 +163,70 @@ TEST_F(FeedsTest, AWriteThatIsLostBeforeItsLayoutsAreReadEndsTheFeed) {
   });
   for (int calls = 0; calls < 2; ++calls)
     EXPECT_THAT(broken([&] { return feed.record(change); }), StartsWith("discarded"));
+}
+
+TEST_F(FeedsTest, LayoutsThatWereReadAtADiscardedNumberNameNoLaterWrite) {
+  ChangeFeed feed = client.changes({{"k"}});
+  const auto first_name = [&](std::uint64_t number) {
+    add(number, {{put, 0, "k:1", "sixteen bytes ok"}});
+    return std::string(feed.record(feed.next(30s).value().changes.front()).at(0).name);
+  };
+  declare(20, {"exposure", "INT", "limit", "INT"});
+  EXPECT_EQ(first_name(11), "exposure");
+  declare(21 + kLeastDiscardGap, {"limit", "INT", "exposure", "INT"});
+  EXPECT_EQ(first_name(21 + kLeastDiscardGap), "limit");
+}
+
+TEST_F(FeedsTest, TheLastWriteAndItsRecordsOutlastPollsThatGiveNothing) {
+  ChangeFeed changes = client.changes({{"k"}});
+  ValueFeed values = follow();
+  const std::string first = declare(11, {"limit", "INT", "exposure", "INT"}),
+                    second = declare(14, {"other", "INT"});
+  add(11, {{put, 0, layouts::kLayoutsKey, first}});
+  add(12, {{put, 0, "tidecast:import", "done"}, {put, 0, "k:1", "sixteen bytes ok"}});
+  add(13, {{put, 0, "tidecast:import", "DONE"}, {put, 0, "k:1", "SIXTEEN BYTES OK"}});
+  ASSERT_TRUE(changes.next(30s) && values.next(30s));
+  const Event<Change> change = changes.next(30s).value();
+  const Event<Update> update = values.next(30s).value();
+  const Record named = changes.record(change.changes[0]),
+               whole = values.record("k:1", update.changes[0].after);
+
+  // The marker's entry was as large as the key's, which takes its place.
+  for (const std::uint64_t number : {14, 15, 16}) {
+    add(number, {{put, 0, number == 15 ? "tidecast:import" : layouts::kLayoutsKey, second}});
+    await([&] { return !changes.next(1ms) && changes.sequence() == number; });
+    await([&] { return !values.next(1ms) && values.sequence() == number; });
+    (void)values.record("k:2", std::nullopt);
+  }
+  add(17, {{put, 0, "tidecast:import", "over"}});
+  await([&] { return !values.next(1ms) && values.sequence() == 17; });
+  EXPECT_THAT(change.changes, ElementsAre(testing::FieldsAre(put, 0, "k:1", "SIXTEEN BYTES OK")));
+  EXPECT_THAT(update.changes, ElementsAre(testing::FieldsAre("k:1", "sixteen bytes ok", "SIXTEEN BYTES OK")));
+  for (const Record& record : {named, whole, changes.record(change.changes[0])})
+    EXPECT_EQ(record.at(1).name, "exposure");
+}
+
+TEST_F(FeedsTest, AMirrorsAgeAndBoundCountItsNodesOwnAge) {
+  constexpr std::uint64_t kMinute = 60'000'000;
+  for (const std::string age : {"", "\r\n:0\r\n:60000000"}) {
+    // One that gives no age may be as old as its bound.
+    ScriptedNode old({}, fmt::format("node:7\r\nserving:1\r\ncluster_id:000000000000b00c\r\nstaleness_us:{}",
+                                     age.empty() ? kMinute : 60 * kMinute));
+    old.override_with([&](const Reply& command) -> std::optional<std::string> {
+      if (command.items[0] == "EXPORT") return export_reply();
+      if (command.items[0] == "DISCARDS") return discards_reply();
+      if (command.items[0] != "CHANGES") return std::nullopt;
+      return (age.empty() ? "*3" : "*5") + changes_reply(*command.items[1]).substr(2) + age;
+    });
+    Client member(options({old.server()}));
+    const Reading served = member.mirror({.prefixes = {"k"}, .staleness = 10min}).read({});
+    EXPECT_TRUE(served);
+    EXPECT_GE(served.age_us, kMinute);
+    ValueFeed tight = member.follow({.prefixes = {"k"}, .staleness = 30s});
+    add(last + 1, {{put, 0, "k1", "x"}});
+    while (tight.sequence() < last) ASSERT_TRUE(tight.next(30s));
+    EXPECT_EQ(tight.mirror().read({"k1"}).reason, "lagging");
+  }
 }
 
 TEST(Feeds, LayoutsPassNoDiscardOffAsAnOutage) {

@@ -40,6 +40,7 @@ MirrorFeed::MirrorFeed(Origin origin, MirrorCopy& copy, Round::Proof least_proof
       options_{.prefixes = copy.prefixes().all(),
                .imports = true,
                .wait = wait_within(copy.staleness()),
+               .most_age = copy.staleness() / 2,
                .least_proof = least_proof} {}
 
 bool MirrorFeed::start_from_file(const std::optional<Cursor>& cursor) {
@@ -200,6 +201,11 @@ std::uint64_t MirrorFeed::look_ahead(std::size_t change) {
   return hashes_[change];
 }
 
+bool MirrorFeed::is_shown(const Event<Change>& write) const {
+  return std::ranges::any_of(write.changes,
+                             [&](const Change& change) { return copy_.prefixes().cover(change.key); });
+}
+
 void MirrorFeed::apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto apply_change) try {
   edit.begin_write();
   for (const Change& change : write.changes) {
@@ -209,8 +215,7 @@ void MirrorFeed::apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto 
   }
   // A program hears nothing of a write to the import's marker or the layouts alone, so its cursor may lie
   // before that.
-  const auto is_shown = [&](const Change& change) { return copy_.prefixes().cover(change.key); };
-  edit.finish_write({std::ranges::any_of(write.changes, is_shown) ? write.sequence.value : 0});
+  edit.finish_write({is_shown(write) ? write.sequence.value : 0});
   stream_->pop();
   edit.advance(stream_->cursor(), stream_->fresh_as_of(), stream_->time());
 } catch (...) {
@@ -247,11 +252,26 @@ MirrorFeed::Touched& MirrorFeed::touch(std::uint64_t hash, std::string_view key,
   return touched;
 }
 
+// A write that the program never hears of may move any entry.
+void MirrorFeed::copy_afters() {
+  afters_.clear();
+  for (const Update& update : updates_) afters_ += update.after.value_or("");
+  const char* from = afters_.data();
+  for (Update& update : updates_) {
+    if (update.after) update.after = {std::exchange(from, from + update.after->size()), update.after->size()};
+  }
+}
+
 std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
   do {
     const Event<Change>* const write = peek(deadline);
     if (!write) continue;
     MirrorCopy::Edit edit(copy_);
+    if (!is_shown(*write)) {
+      apply_silently(edit, *write);  // The program may still hold the last write.
+      continue;
+    }
+    stream_->hold();
     touched_.clear();
     befores_.clear();
     has_removed_ = false;
@@ -271,9 +291,9 @@ std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
       if (before) update.before = std::string_view(befores_).substr(before->first, before->second);
       if (const ValueMap::Entry* const after = copy_.values().find(hash, key)) update.after = after->value();
     }
+    if (stream_->is_drained() || !is_shown(*stream_->peek(deadline))) copy_afters();
     if (marker) std::rotate(updates_.begin(), updates_.begin() + *marker, updates_.begin() + *marker + 1);
-    const auto shown = std::span(updates_).subspan(marker ? 1 : 0);
-    if (!shown.empty()) return Event<Update>{write->sequence, write->unix_us, shown};
+    return Event<Update>{write->sequence, write->unix_us, std::span(updates_).subspan(marker ? 1 : 0)};
   } while (!stream_->is_drained() || deadline.left() > 0s);
   return std::nullopt;
 }

@@ -44,9 +44,11 @@ class MirrorFeed {
   void watch_discards();
   void fetch_discards();
   const Event<Change>* peek(const Deadline& deadline);
+  bool is_shown(const Event<Change>& write) const;
   void apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto apply_change);
   void apply_silently(MirrorCopy::Edit& edit, const Event<Change>& write);
   Touched& touch(std::uint64_t hash, std::string_view key, std::uint64_t write);
+  void copy_afters();
   std::uint64_t look_ahead(std::size_t change);
 
   const Origin origin_;
@@ -58,7 +60,7 @@ class MirrorFeed {
   std::vector<std::uint64_t> hashes_;  // Of the stream's changes.
   std::vector<Touched> touched_;
   bool has_removed_ = false;  // The present write has.
-  std::string befores_;
+  std::string befores_, afters_;
   std::vector<Update> updates_;
   std::exception_ptr failure_;  // That has torn the copy.
 };

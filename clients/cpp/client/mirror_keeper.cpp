@@ -11,8 +11,8 @@ constexpr Duration kAfterFailure = 200ms;
 constexpr Duration kLeastBetweenSaves = 5s;
 constexpr int kTimePerSaveTime = 50;
 constexpr std::string_view kLagging =
-    "writes reach the mirror later than its staleness bound allows: the route, the node or the voters' disks "
-    "are too slow for it";
+    "writes reach the mirror later than its staleness bound allows: the route, the node, the cluster's "
+    "heartbeats or the voters' disks are too slow for it";
 
 bool snapshot_cures(const tidecast::FeedBroken& broken) {
   return broken.reason() == "gone" || broken.reason() == "discarded" || broken.reason() == "misfit";

@@ -199,7 +199,6 @@ bool Neighbours::check(Node& node) try {
 
 void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
   const auto info = connection->info();
-  const Duration staleness = info.number("staleness_us") * 1us;
   cluster_->on_info(*connection);
   const Identity& who = connection->identity();
   if (who.cluster != to_string(origin_.cluster) || who.site.book != to_string(origin_.book))
@@ -208,7 +207,7 @@ void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
   cluster_->find_voters(*connection, Clock::now(), options_.read_timeout);
   node.is_own = who.number == origin_.node;
   if (node.is_own) throw ConnectionLost(node.server + " is the table's own node");
-  if (staleness == Duration{} || staleness > origin_.staleness)
+  if (who.staleness == Duration{} || who.staleness > origin_.staleness)
     throw ConnectionLost(node.server + " has a looser staleness bound than the table's node");
   if (info.text("era") != std::to_string(origin_.era)) {
     throw ConnectionLost(

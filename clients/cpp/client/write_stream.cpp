@@ -38,13 +38,13 @@ bool WriteStream::fetch(const Deadline& deadline) {
   std::optional<Bytes> packed;
   try {
     packed = feed_.next(began + (is_last ? last_chance : std::min(deadline.left(), kLongestWait)));
-    if (packed) reply_.unpack(*packed, cursor_.sequence, feed_.cursor());
+    if (packed) unpack(*packed);
   } catch (const FeedBroken& broken) {
     failure_ = std::make_exception_ptr(tidecast::FeedBroken(word_for(broken.cause), broken.what()));
     std::rethrow_exception(failure_);
   } catch (...) {
     if (packed) failure_ = std::current_exception();
-    taken_ = reply_.writes.size();
+    taken_ = reply_->writes.size();
     throw;
   }
   if (packed) {
@@ -58,6 +58,12 @@ bool WriteStream::fetch(const Deadline& deadline) {
   if (!is_last && !origin_.stop.stop_requested()) return false;
   silent_since_.reset();
   throw Unavailable("no node gives the feed: " + feed_.trouble());
+}
+
+void WriteStream::unpack(Bytes packed) {
+  if (std::exchange(is_held_, false)) reply_.swap(held_);
+  reply_->bytes.assign(packed.begin(), packed.end());
+  reply_->unpack(reply_->bytes, cursor_.sequence, feed_.cursor());
 }
 
 void WriteStream::reach_end_of_reply() {

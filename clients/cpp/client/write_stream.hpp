@@ -44,21 +44,23 @@ class WriteStream {
   WriteStream(Origin origin, const std::optional<Cursor>& start, const FeedOptions& options);
 
   // The next write, or null if none has come by `deadline`. It also returns after each reply that has none,
-  // since the cursor or the freshness may have moved. Any earlier write's views end here.
+  // since the cursor or the freshness may have moved. Any earlier write's views end here, unless it is held.
   const Event<Change>* peek(const Deadline& deadline) {
     if (is_drained()) fetch(deadline);
-    return is_drained() ? nullptr : &reply_.writes[taken_];
+    return is_drained() ? nullptr : &reply_->writes[taken_];
   }
   // Moves past that write.
   void pop() {
-    cursor_.sequence = {reply_.writes[taken_].sequence};
-    time_ = {feed_.time().cluster, reply_.writes[taken_++].unix_us};
+    cursor_.sequence = {reply_->writes[taken_].sequence};
+    time_ = {feed_.time().cluster, reply_->writes[taken_++].unix_us};
     if (is_drained()) reach_end_of_reply();
   }
+  // Keeps the views of the write that peek() gave last, until the next call of this.
+  void hold() { is_held_ = true; }
   // Whether peek() would have to ask a node.
-  bool is_drained() const { return taken_ == reply_.writes.size(); }
+  bool is_drained() const { return taken_ == reply_->writes.size(); }
   // Of the last reply, so also of writes that follow.
-  std::span<const Change> changes() const { return reply_.changes; }
+  std::span<const Change> changes() const { return reply_->changes; }
 
   // These three cover only the writes that were popped.
   const Cursor& cursor() const { return cursor_; }
@@ -73,14 +75,21 @@ class WriteStream {
   const std::string& first_server() const { return first_server_; }
 
  private:
+  // With its own bytes, since the connection reuses its buffer.
+  struct Batch : Unpacked {
+    Buffer bytes;
+  };
+
   bool fetch(const Deadline& deadline);
+  void unpack(Bytes packed);
   void reach_end_of_reply();
 
   const Origin origin_;
   Feed feed_;
   Duration most_silence_;
   std::optional<Instant> silent_since_;  // The first call after the last reply.
-  Unpacked reply_;
+  std::unique_ptr<Batch> reply_ = std::make_unique<Batch>(), held_ = std::make_unique<Batch>();
+  bool is_held_ = false;  // The last reply is, in place of `held_`.
   std::size_t taken_ = 0;
   Cursor cursor_;
   CursorTime time_;

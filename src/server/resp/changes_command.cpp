@@ -242,12 +242,14 @@ Wait Session::changes(Words words) {
   const std::optional<std::int64_t> unix_us = consumer_->unix_us();
   const Cursor cursor = consumer_->finish();
   Encoder out = replies_.next();
-  out.array(unix_us ? 4 : 3);
+  const bool gives_age = ages_.is_shown() && !spreads_changes_;
+  out.array(gives_age ? 5 : unix_us ? 4 : 3);
   out.bulk(to_string(cursor));
   reading ? out.integer(newest.value) : out.nil();
   spreads_changes_ ? spread(writes, gives_names ? &context_.names.layouts() : nullptr, out)
                    : out.bulk(to_text(writes));
-  if (unix_us) out.integer(*unix_us);
+  if (unix_us || gives_age) out.integer(unix_us.value_or(0));
+  if (gives_age) out.integer(reading.age_us);
   return Wait::turn;
 }
 
