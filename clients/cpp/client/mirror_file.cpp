@@ -10,6 +10,7 @@
 
 #include "base/appender.hpp"
 #include "base/error.hpp"
+#include "base/follow_links.hpp"
 #include "base/start_thread.hpp"
 
 namespace tidecast::client {
@@ -128,8 +129,9 @@ MirrorImage read_mirror(const Source& source, const Prefixes& prefixes) {
   return image;
 }
 
-void save_mirror(const fs::path& file, const Prefixes& prefixes, const Contributor& contribute,
+void save_mirror(const fs::path& name, const Prefixes& prefixes, const Contributor& contribute,
                  const std::stop_token& stop) {
+  const fs::path file = follow_links(name);
   // The draft's name is fixed, so that a program which is killed often leaves only one behind.
   FileLock lock(file.string() + ".lock");
   const std::string draft = file.string() + ".new";

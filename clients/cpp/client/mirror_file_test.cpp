@@ -47,6 +47,16 @@ TEST(MirrorFile, ASaveWhoseDraftWasCutReplacesNothing) {
   EXPECT_EQ(load_mirror(file, prefixes)->standing.unchanged_since.value, 7U);
 }
 
+TEST(MirrorFile, ASaveGoesThroughASymbolicLink) {
+  const Scratch scratch{"/dev/shm"};
+  const std::filesystem::path link = scratch.path() / "link";
+  const Prefixes prefixes(std::vector<std::string>{"a"});
+  create_symlink("mirror", link);
+  save_mirror(link, prefixes, [](const Sink&) { return Standing{.unchanged_since = {7}}; });
+  EXPECT_TRUE(is_symlink(link));
+  EXPECT_EQ(load_mirror(scratch.path() / "mirror", prefixes).value().standing.unchanged_since.value, 7U);
+}
+
 TEST(MirrorFile, NoSaverWaitsForEverForOneThatHasStalled) { expect_a_second_saver_to_give_up(40s, {}); }
 
 }  // namespace
