@@ -113,6 +113,38 @@ TEST(Feed, GivesThemUpIfTheOnlyNodeWithinReachServesAndLacksThem) {
   EXPECT_THAT([&] { next(feed, 5s); }, ThrowsMessage<FeedBroken>(HasSubstr("it starts at 9")));
 }
 
+TEST(Feed, HearsAllOfTheOtherSiteBeforeItTakesItsBookForReplaced) {
+  std::atomic<bool> is_rebuilt = false, has_met_the_dead = false;
+  std::list<ScriptedNode> nodes;
+  std::vector<std::string> servers;
+  for (const bool is_old : {true, true, true, true, true, false, false}) {
+    const auto answer = [&, is_old](const Reply& command) -> std::optional<std::string> {
+      if (command.items[0] == "CHANGES") {
+        if (is_old != is_rebuilt) return reply(is_old ? 2 : 3, 3, is_old ? "a" : "b");
+        return ScriptedNode::kHangUp;
+      }
+      if (command.items[0] != "INFO") return std::nullopt;
+      if (!is_old && is_rebuilt && !has_met_the_dead.exchange(true)) return ScriptedNode::kHangUp;
+      const std::string_view book = "book_id:000000000000b00c";
+      const std::string info =
+          is_old && is_rebuilt ? "serving:1\ncluster_id:cc"
+          : is_old             ? fmt::format("serving:1\ncluster_id:aa\nsite_role:paired\n{}", book)
+          : is_rebuilt ? fmt::format("serving:1\ncluster_id:bb\nsite_role:alone\nsite_moves:1\n{}", book)
+                       : fmt::format("cluster_id:bb\nsite_role:warm\n{}", book);
+      return fmt::format("${}\r\n{}", info.size(), info);
+    };
+    nodes.emplace_back(std::deque<std::string>{}).override_with(answer);
+    servers.push_back(nodes.back().server());
+  }
+  Cluster cluster(servers, {}, 60s, Cluster::Site::live);
+  for (const std::string& server : servers) cluster.connect(server);
+  Feed feed(cluster, kStart, {});
+  EXPECT_EQ(next(feed), "a");
+  is_rebuilt = true;
+  while (next(feed) == "a") continue;
+  EXPECT_EQ(feed.cursor().sequence.value, 3);
+}
+
 TEST(Feed, FailsAtOnceIfItCanNeverGoOn) {
   for (const auto& [answer, error] : std::map<std::string, std::string>{{"-DISCARDED 0 is", "DISCARDED"},
                                                                         {"-OTHERBOOK 1 is", "not of cluster"},

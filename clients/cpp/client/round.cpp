@@ -26,7 +26,8 @@ void Round::on_other_book(const std::string& server, const Identity& node, std::
 }
 
 bool Round::needs_everyone() const {
-  return std::ranges::any_of(words_, [](const auto& each) { return each.second.said == Said::gone; });
+  return !stranger_.empty() ||
+         std::ranges::any_of(words_, [](const auto& each) { return each.second.said == Said::gone; });
 }
 
 bool Round::has_hope() const {

@@ -38,7 +38,7 @@ class Round {
   void on_overdue(const std::string& server, const Identity& node);
   void on_other_book(const std::string& server, const Identity& node, std::string text);
 
-  // Some node lacks the next write, so all the others must be heard.
+  // Some node lacks the next write, or serves another book, so all the others must be heard.
   bool needs_everyone() const;
   // A node at the live site has taken the request, and may serve it soon.
   bool has_hope() const;
