@@ -45,6 +45,8 @@ class Cluster {
 
   // Whether a new connection to it may reach another node.
   bool has_choice(const std::string& server) { return dialer_.has_choice(server); }
+  // If its name has other addresses, the next connection tries those first.
+  void pass_over(const Connection& connection) { dialer_.pass_over(connection); }
   void drop_waiting_logins() { dialer_.drop_waiting_logins(); }
 
   // Call before using a node's result. See Roster::bind().

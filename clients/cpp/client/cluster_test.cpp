@@ -230,7 +230,7 @@ TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
 }
 
 TEST(Cluster, ANameLeadsPastAFrozenNodeAndThenStartsWithTheOneThatAnswered) {
-  ScriptedNode node({}, "role:replica\r\nprimary:127.0.0.1:1", "127.0.0.2:0");
+  ScriptedNode node({}, "role:replica\r\nserving:1\r\nprimary:127.0.0.1:1", "127.0.0.2:0");
   const std::string port = node.server().substr(node.server().rfind(':'));
   const Fd frozen = listen_on(Address::parse("127.0.0.3" + port));
   Cluster cluster({"two.test" + port}, {}, 2s);
@@ -301,6 +301,22 @@ TEST_F(TwoAddresses, AReaderFollowsASwitchAndACommandDoesNot) {
   become(second, info("bb", "", 1));
   EXPECT_TRUE(client.read({"a"}));
   EXPECT_EQ(command.connect(name).cluster_id(), "aa");
+}
+
+TEST_F(TwoAddresses, ANameLeadsPastANodeThatDoesNotServe) {
+  become(first, info("aa", "") + "\r\nserving:0");
+  become(second, info("aa", "") + "\r\nserving:1");
+  EXPECT_EQ(dial(name, {}, 60s).address().to_string(), second.server());
+}
+
+TEST_F(TwoAddresses, AReadMovesOnFromANodeThatRefusesIt) {
+  const std::string sound = info("aa", "") + "\r\nserving:1";
+  become(first, sound);
+  become(second, sound);
+  Client client(options({name}));
+  EXPECT_TRUE(client.read({"a"}));
+  become(first, sound, "-STALE max_age 5000");
+  EXPECT_TRUE(client.read({"a"}));
 }
 
 TEST_F(TwoAddresses, ASearchGivesTheFartherSiteTimeToAnswer) {

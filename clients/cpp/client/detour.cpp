@@ -3,7 +3,7 @@
 namespace tidecast::client {
 
 Reading Detour::ask_any(Scratch& scratch) {
-  std::optional<Neighbours::Loan> loan = neighbours_->borrow(book_);
+  std::optional<Neighbours::Loan> loan = neighbours_->borrow(book_, scratch.pattern);
   if (!loan) return kUnreachable;
   horizon_ = loan->horizon();
   const auto on_silence = [&](Duration) {
@@ -19,6 +19,8 @@ Reading Detour::ask_any(Scratch& scratch) {
     Reading answer = hear(connection, scratch, reason, [] {}, std::cref(on_silence));
     const bool has_failed =
         is_lag(answer) || answer.refusal == Refusal::no_index || answer.age_us > max_age_us_;
+    if (!scratch.pattern.empty() && (answer || answer.refusal == Refusal::no_index))
+      loan->on_find(scratch.pattern, static_cast<bool>(answer));
     has_failed ? loan->on_refused() : loan->on_served();
     if (!answer) answer.reason = scratch.reason.copy_text(answer.reason);
     return answer;

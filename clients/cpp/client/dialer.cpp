@@ -21,7 +21,7 @@ std::vector<Address> resolve(const std::string& server) try {
   throw ConnectionLost(error.what());
 }
 
-enum class Merit { answers, is_usable, knows_primary, serves };
+enum class Merit { answers, is_usable, knows_primary, is_open, serves };
 
 // A frozen node's kernel still accepts, so it takes some reply.
 Merit judge(Connection& connection, const Dialer::MayUse& may_use) {
@@ -32,7 +32,8 @@ Merit judge(Connection& connection, const Dialer::MayUse& may_use) {
   const Identity& node = connection.identity();
   if (may_use && !may_use(node)) return Merit::answers;
   if (!node.is_primary && node.primary.empty()) return Merit::is_usable;
-  return node.site.is_live && node.site.is_open ? Merit::serves : Merit::knows_primary;
+  if (!node.site.is_live || !node.site.is_open) return Merit::knows_primary;
+  return node.is_serving ? Merit::serves : Merit::is_open;
 }
 
 }  // namespace
@@ -51,7 +52,9 @@ Connection Dialer::open(const std::string& server, Duration timeout, const MayUs
   if (addresses.size() == 1) return log_in(server, addresses.front(), timeout);
   {
     const std::lock_guard lock(mutex_);
-    std::ranges::rotate(addresses, std::ranges::find(addresses, answered_at_[server]));
+    const Lead& lead = answered_at_[server];
+    const auto last = std::ranges::find(addresses, lead.address);
+    std::ranges::rotate(addresses, last + (lead.is_passed_over && last != addresses.end() ? 1 : 0));
   }
   std::optional<Connection> best;
   Merit most{};
@@ -71,14 +74,20 @@ Connection Dialer::open(const std::string& server, Duration timeout, const MayUs
   }
   if (!best) std::rethrow_exception(failure);
   const std::lock_guard lock(mutex_);
-  answered_at_[server] = best->address();
-  if (most == Merit::serves) waiting_.erase(server);  // That login may be at a worse node.
+  answered_at_[server] = {best->address()};
+  if (most >= Merit::is_open) waiting_.erase(server);  // That login may be at a worse node.
   return std::move(*best);
 }
 
 bool Dialer::has_choice(const std::string& server) {
   const std::lock_guard lock(mutex_);
   return answered_at_.contains(server);
+}
+
+void Dialer::pass_over(const Connection& connection) {
+  const std::lock_guard lock(mutex_);
+  if (const auto lead = answered_at_.find(connection.server()); lead != answered_at_.end())
+    lead->second = {connection.address(), true};
 }
 
 void Dialer::drop_waiting_logins() {

@@ -80,6 +80,23 @@ TEST_F(FallbackTest, NoReadingIsBelowAnEarlierOneOfAnySession) {
               ElementsAre("READRANGEAFTER 10 k 0 4294967295", "READRANGEAFTER 20 k 0 4294967295"));
 }
 
+TEST_F(FallbackTest, AFindReachesTheOneNodeThatHasItsPattern) {
+  std::deque<Neighbour> others;
+  std::vector<std::string> servers;
+  for (std::uint64_t node = 6; node < 14; ++node) {
+    others.emplace_back(node, std::deque<std::string>{})
+        .override_with([node](const Reply& command) -> std::optional<std::string> {
+          if (command.items[0] == "PATIENCE") return "+OK";
+          if (!command.items[0]->starts_with("FIND")) return std::nullopt;
+          return node == 13 ? "*3\r\n:20\r\n:0\r\n:5" : "-NOINDEX no_pattern";
+        });
+    servers.push_back(others.back().server());
+  }
+  FallbackReader reader = open(servers, 30s);
+  stall();
+  EXPECT_EQ(reader.find("k:?:*", {"7"}).sequence, 20);
+}
+
 TEST_F(FallbackTest, ADiscardedNumberOfItsOwnRefusesOneReadAndStillBoundsTheNext) {
   Neighbour first(6, {"-ERR DISCARDED", served(9, "older")}),
       second(7, {served(1 << 27, "after the cut")}, kOrigin.book, 1 << 27);

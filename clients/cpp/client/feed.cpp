@@ -343,6 +343,7 @@ void Feed::judge_age() {
 
 void Feed::leave(std::string why) {
   trouble_ = std::move(why);
+  if (link_) cluster_.pass_over(link_->connection);
   link_.reset();
 }
 

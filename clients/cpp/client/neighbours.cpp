@@ -17,6 +17,8 @@ constexpr Duration kTendEvery = 100ms, kLongestPause = 2s;
 constexpr Duration kMoment = 200us;
 // For so long after a failure, a node comes after the others.
 constexpr Duration kGrudge = 100ms;
+// A node that it is not connected to may have gained a pattern by a restart.
+constexpr Duration kTrustInLacks = 1min;
 
 // The thread has something more urgent to do. It passes every handler, since it is no std::exception.
 struct Interrupted {};
@@ -45,6 +47,16 @@ Neighbours::Loan::~Loan() {
   (is_sound_ ? lender_.changed_ : lender_.wanted_).notify_all();
 }
 
+void Neighbours::Loan::on_find(const std::string& pattern, bool has_it) {
+  const std::lock_guard lock(lender_.mutex_);
+  if (has_it) {
+    node_->lacks.erase(pattern);
+  } else if (node_->lacks.insert(pattern).second) {
+    lender_.has_lost_ = true;
+    lender_.wanted_.notify_all();
+  }
+}
+
 Neighbours::Neighbours(const std::filesystem::path& table, const ClientOptions& options)
     : table_(table), options_(with_full_path(options)) {
   owner.claim();
@@ -58,14 +70,14 @@ void Neighbours::await_start() {
   if (has_started_ && refusal_ && !has_any()) std::rethrow_exception(refusal_);
 }
 
-std::optional<Neighbours::Loan> Neighbours::borrow(std::uint64_t book) {
+std::optional<Neighbours::Loan> Neighbours::borrow(std::uint64_t book, const std::string& pattern) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<Node> best;
   const auto choose = [&] {
     const Instant now = Clock::now();
     const auto rank = [&](const Node& node) {
-      return std::tuple(now < node.failed + kGrudge ? node.failed : Instant{}, node.is_voter,
-                        node.is_primary);
+      return std::tuple(now < node.failed + kGrudge ? node.failed : Instant{}, node.lacks.contains(pattern),
+                        node.is_voter, node.is_primary);
     };
     for (const std::shared_ptr<Node>& node : nodes_) {
       const bool rests = now < node->failed + options_.fallback_timeout / 10;
@@ -111,17 +123,35 @@ void Neighbours::tend() {
   for (const bool may_retry : {false, false, true}) keep_best(may_retry);
 }
 
-// It lets go of another only once it has the best few.
+// It lets go of another only once it has the best few, and one for each pattern that all of those lack.
 void Neighbours::keep_best(bool may_retry) {
+  Patterns missing;
   std::size_t kept = 0;
-  for (const std::shared_ptr<Node>& node : rank_nodes()) {
-    if (kept < kWanted) {
-      kept += check(*node) || ((may_retry || node->misses == 0) && dial(*node));
+  std::vector<std::shared_ptr<Node>> ranked = rank_nodes();
+  for (auto at = ranked.begin(); at != ranked.end(); ++at) {
+    Node* const node = at->get();
+    const Patterns lacks = lacks_of(*node);
+    if (kept < kWanted || !std::ranges::includes(lacks, missing)) {
+      if (!check(*node) && !((may_retry || node->misses == 0) && dial(*node))) continue;
+      if (kept++ == 0) missing = lacks;
+      std::erase_if(missing, [&](const std::string& pattern) { return !lacks.contains(pattern); });
+      if (kept != kWanted) continue;
+      // One that has served such a find must not make way for one that was never asked.
+      const std::lock_guard lock(mutex_);
+      std::stable_partition(at + 1, ranked.end(), [now = Clock::now()](const std::shared_ptr<Node>& each) {
+        return each->is_connected && now >= each->shunned_until;
+      });
     } else if (const std::lock_guard lock(mutex_); node->idle) {
       node->idle.reset();
       node->is_connected = false;
     }
   }
+}
+
+Neighbours::Patterns Neighbours::lacks_of(Node& node) {
+  const std::lock_guard lock(mutex_);
+  if (!node.is_connected && Clock::now() >= node.checked + kTrustInLacks) node.lacks.clear();
+  return node.lacks;
 }
 
 bool Neighbours::follow_origin() {
@@ -174,7 +204,7 @@ bool Neighbours::dial(Node& node) try {
   const auto patience = std::chrono::floor<std::chrono::microseconds>(options_.fallback_timeout) / 10;
   connection->call({"CLIENT", "AGES"});
   connection->call({"PATIENCE", std::to_string(patience.count())});
-  admit(node, std::move(connection));
+  admit(node, std::move(connection), false);
   return true;
 } catch (const std::exception& error) {
   note_failure(node, error);
@@ -190,14 +220,15 @@ bool Neighbours::check(Node& node) try {
   }
   is_retrying_ = false;
   connection->set_timeout(options_.read_timeout);
-  admit(node, std::move(connection));
+  admit(node, std::move(connection), true);
   return true;
 } catch (const std::exception& error) {
   note_failure(node, error);
   return false;
 }
 
-void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
+void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection, bool was_idle) {
+  cluster_->pass_over(*connection);  // If it dials this name again, this node has failed it.
   const auto info = connection->info();
   cluster_->on_info(*connection);
   const Identity& who = connection->identity();
@@ -205,8 +236,9 @@ void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
     throw ConnectionLost(node.server + " is not of the table's cluster and book");
   if (who.is_primary) cluster_->roster().on_nodes(who, connection->nodes());
   cluster_->find_voters(*connection, Clock::now(), options_.read_timeout);
-  node.is_own = who.number == origin_.node;
-  if (node.is_own) throw ConnectionLost(node.server + " is the table's own node");
+  const bool is_own = who.number == origin_.node;
+  node.is_own = is_own && !cluster_->has_choice(node.server);
+  if (is_own) throw ConnectionLost(node.server + " is the table's own node");
   if (who.staleness == Duration{} || who.staleness > origin_.staleness)
     throw ConnectionLost(node.server + " has a looser staleness bound than the table's node");
   if (info.text("era") != std::to_string(origin_.era)) {
@@ -214,6 +246,9 @@ void Neighbours::admit(Node& node, std::unique_ptr<Connection> connection) {
         node.server +
         " and the table's node are on two sides of a cold start, so it may lack acknowledged writes");
   }
+
+  if (!who.is_serving && cluster_->has_choice(node.server) && was_idle)
+    throw ConnectionLost(node.server + " leads to a node that does not serve");
 
   node.misses = 0;
   node.due = {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <set>
 #include <thread>
 
 #include "base/table_origin.hpp"
@@ -30,6 +31,7 @@ class Neighbours {
     // Without either call, the connection is dropped.
     void on_served() { is_sound_ = has_served_ = true; }
     void on_refused() { is_sound_ = true; }
+    void on_find(const std::string& pattern, bool has_it);
 
    private:
     Neighbours& lender_;
@@ -47,12 +49,14 @@ class Neighbours {
   // Of the nodes that it lends, or 0.
   std::uint64_t book() const { return book_; }
   // The best that is free and has not just failed, if there is one of that book within a moment.
-  std::optional<Loan> borrow(std::uint64_t book);
+  // `pattern` is empty but for a find.
+  std::optional<Loan> borrow(std::uint64_t book, const std::string& pattern);
   std::string trouble() const;
 
   Owner owner;
 
  private:
+  using Patterns = std::set<std::string>;
   struct Node {
     std::string server;
     std::size_t place;  // In the roster.
@@ -61,6 +65,7 @@ class Neighbours {
     bool is_voter = false, is_primary = false;
     std::uint64_t horizon = 0;
     Instant failed{};  // When it last failed a read.
+    Patterns lacks{};  // As far as finds have shown.
     // The rest are the thread's.
     Instant checked{}, due{}, shunned_until{};
     bool is_own = false;
@@ -70,13 +75,14 @@ class Neighbours {
   void run(const std::stop_token& stop);
   void tend();
   void keep_best(bool may_retry);
+  Patterns lacks_of(Node& node);
   bool follow_origin();
   std::vector<std::shared_ptr<Node>> rank_nodes();
   // Both return whether the node is connected.
   bool dial(Node& node);
   bool check(Node& node);
   // Throws unless the node may stand in. Then it becomes the node's idle connection.
-  void admit(Node& node, std::unique_ptr<Connection> connection);
+  void admit(Node& node, std::unique_ptr<Connection> connection, bool was_idle);
   void note_failure(Node& node, const std::exception& error);
   void set_trouble(std::string text);
 

@@ -13,6 +13,8 @@ constexpr Duration kShunAfterRefusal = 100ms;
 constexpr int kSilencesShunnedAfterLoss = 10;
 // A node gains a pattern, or room for it, only by a restart.
 constexpr Duration kShunAfterNoIndex = 10s;
+// At one address of a name. While all its nodes refuse, each move costs a login at every one.
+constexpr Duration kLeastStay = 1s;
 
 }  // namespace
 
@@ -130,7 +132,8 @@ void Replicas::copy_roster() {
 //
 // A read's last try goes to a voter, or a long list of replicas that all refuse would keep it from them. Then
 // the other site gets one more, since it may have been promoted. These two go round the nodes from read to
-// read, however rare reads are.
+// read, however rare reads are. If only a site that is not live has answered, the last try goes round the
+// other's nodes though they were lost, since no read is served until they are back.
 std::optional<Replicas::Try> Replicas::choose(const Scratch& scratch, Course& course) {
   std::vector<const Node*>& tried = course.tried;
   const bool has_two_sites = cluster_.roster().has_two_sites();
@@ -138,15 +141,17 @@ std::optional<Replicas::Try> Replicas::choose(const Scratch& scratch, Course& co
   if (course.spent > course.tries || (is_extra && !has_two_sites)) return std::nullopt;
   const std::string own_site = is_extra ? cluster_.roster().cluster() : "";
   const bool is_last = is_extra || course.spent + 1 == course.tries;
-  const bool goes_round = is_last && course.spent > 0;
-  const bool wants_voter = goes_round && !is_extra && !course.has_tried_voter;
+  const bool seeks_live_site = is_last && !is_extra && course.answer && is_not_live(course.reason);
+  const bool goes_round = is_last && (course.spent > 0 || seeks_live_site);
+  const bool wants_voter = goes_round && !is_extra && !seeks_live_site && !course.has_tried_voter;
 
   const std::lock_guard lock(mutex_);
   copy_roster();
   const Instant now = Clock::now();
   const auto rank = [&](const Node& node) {
-    return std::tuple(has_two_sites && now < node.lost_until, is_extra ? 0 : node.passed_over,
-                      node.lacks(scratch.pattern, now), wants_voter && !node.is_voter,
+    return std::tuple(has_two_sites && !seeks_live_site && now < node.lost_until,
+                      is_extra ? 0 : node.passed_over, node.lacks(scratch.pattern, now),
+                      wants_voter && !node.is_voter,
                       goes_round ? node.shunned_until : std::max(node.shunned_until, now));
   };
   const auto may_be_promoted = [&](const Node& node) {
@@ -177,10 +182,8 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
   if (connection) {
     try {
       Reading reading = exchange(attempt, timeout, scratch, reason);
-      if (reading || !(is_not_live(reading.reason) || !connection->site().is_open) ||
-          !cluster_.has_choice(connection->server()))
-        return reading;
-      connection.reset();  // Its name may lead to the other site too.
+      if (reading || !should_dial_again(attempt, reading)) return reading;
+      connection.reset();
     } catch (const ConnectionLost&) {
       // Unless it was silent, it ended while it lay idle, and its node may have started again since.
       if (Clock::now() - attempt.began >= timeout) throw;
@@ -188,11 +191,32 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::str
     }
   }
   connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
+  {
+    const std::lock_guard lock(mutex_);
+    attempt.node->address = connection->address();
+  }
   connection->call({"CLIENT", "AGES"});
   if (options_.max_age != 0us)
     connection->call({"MAXAGE", std::to_string(std::max(options_.max_age, 1us).count())});
   if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
   return exchange(attempt, timeout, scratch, reason);
+}
+
+// Whether its name may lead to a better node, or to the other site.
+bool Replicas::should_dial_again(const Try& attempt, const Reading& refused) {
+  const Connection& connection = *attempt.connection;
+  if (!cluster_.has_choice(connection.server())) return false;
+  if (is_not_live(refused.reason) || !connection.site().is_open) return true;
+  if (!is_lag(refused)) return false;
+  {
+    const std::lock_guard lock(mutex_);
+    Node& node = *attempt.node;
+    if (node.address != connection.address()) return true;  // Another thread has moved on.
+    if (attempt.began < node.stays_until) return false;
+    node.stays_until = attempt.began + kLeastStay;
+  }
+  cluster_.pass_over(connection);
+  return true;
 }
 
 // A refusal's reason may lie in `reason`.

@@ -34,6 +34,8 @@ class Replicas : public RemoteReads {
     Instant shunned_until{};
     std::map<std::string, Instant> lacks_until{};  // The same, for finds of these patterns.
     Instant lost_until{};
+    Address address{};  // Where it last led.
+    Instant stays_until{};
     std::vector<std::unique_ptr<Connection>> idle{};
   };
   struct Try {
@@ -53,6 +55,7 @@ class Replicas : public RemoteReads {
   bool take_answer(Try& attempt, const Reading& answer, const Scratch& scratch, Course& course);
   void take_loss(Try& attempt, bool was_quick, const Scratch& scratch, Course& course);
   Reading ask(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason);
+  bool should_dial_again(const Try& attempt, const Reading& refused);
   Reading exchange(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason);
   void finish(Try& attempt, Duration shun);
 

@@ -95,6 +95,19 @@ TEST(Sites, ReadsPassOverAWarmSiteAndNeverReturnToOneWithFewerMoves) {
   EXPECT_EQ(client.read({"k"}).refusal, Refusal::stale);
 }
 
+TEST(Sites, ReadsReturnToALostSiteWhileTheOtherIsWarm) {
+  const std::string served = "*2\r\n:5\r\n$-1";
+  Site live("aa", "paired", {served, ScriptedNode::kHangUp, ScriptedNode::kHangUp, served});
+  std::deque<Site> warm;
+  std::vector<std::string> servers{live.server()};
+  for (int node = 0; node < 4; ++node)
+    servers.push_back(warm.emplace_back("bb", "warm", std::deque<std::string>(2, "-STALE warm 1")).server());
+  Client client(options(servers));
+  EXPECT_TRUE(client.read({"k"}));
+  EXPECT_EQ(client.read({"k"}).reason, "warm");
+  EXPECT_TRUE(client.read({"k"}));
+}
+
 TEST(Sites, AReadThatSpansAPromotionDoesNotHideTheLossOfAnotherThreadsWrite) {
   Site first("aa", "paired", {":0", ":5"});
   ScriptedNode second({}, "cluster_id:bb\r\nbook_id:aa\r\nsite_role:alone");
