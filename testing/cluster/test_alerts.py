@@ -42,7 +42,8 @@ def histogram(name, bound, share_within):
 ZERO = """dead_networks lossy_networks reads_refused_total writes_stalled_seconds sync_seconds troubles
     waited_for_answers_seconds_total waited_for_replicas_seconds_total waited_for_standbys_seconds_total
     waited_for_disks_seconds_total waited_for_table_seconds_total hash_mismatches_total importing
-    site_silence_seconds site_lag_seconds date_disputed site_copy_ahead_seq site_stranded site_differs site_needed_capacity ring_drops_total
+    site_silence_seconds site_lag_seconds site_stranded site_differs site_needed_capacity ring_drops_total
+    date_disputed site_copy_ahead_seq
     send_drops_total unauthentic_frames_total other_version_frames_total connections_rejected_total
     connections_evicted_total auth_failures_total""".split()
 ARCHIVE = '{instance="archive",job="tidecast-archive",'

@@ -29,7 +29,7 @@ def test_the_check_refuses_more_memory_than_the_host_has(host, tmp_path):
     settings = host.settings.replace('/table"', '/shm/table"')
     host.config.write_text(settings.replace('"1MiB"', str(there_is * 9 // 10)))
     checked = after(host, f"mount -t tmpfs -o size={4 * there_is} shm {tmp_path}/shm", "--check")
-    reserved = next((int(line.split()[1]) << 10 for line in open("/proc/meminfo") if line.startswith("Hugetlb:")), 0)
+    reserved = sum(int(line.split()[1]) << 10 for line in open("/proc/meminfo") if "Hugetlb:" in line)
     assert checked.returncode == 1 and f"this host has {there_is - reserved >> 20} MiB" in checked.stderr
 
 
@@ -51,8 +51,8 @@ def test_the_limit_at_which_the_group_is_throttled_counts_too(host):
     if not any(line.startswith("0::") for line in open("/proc/self/cgroup")):
         pytest.skip("this host has only the first version of control groups")
     host.config.write_text(host.settings.replace("1MiB", "100MiB"))
-    refused = after(host, f"mount -t tmpfs groups /sys/fs/cgroup; echo {200 << 20} > /sys/fs/cgroup/memory.high",
-                    "--check")
+    throttled = f"mount -t tmpfs groups /sys/fs/cgroup; echo {200 << 20} > /sys/fs/cgroup/memory.high"
+    refused = after(host, throttled, "--check")
     assert refused.returncode == 1 and "its control group allows 200 MiB" in refused.stderr
 
 

@@ -292,7 +292,8 @@ def test_consumers_that_hold_a_lost_write_notice_that_its_number_is_used_again(s
     for verb in ("start", "wait"):
         lab.run(verb, "all")
     servers = [lab.address(node) for node in range(6)]
-    with Archiver(lab, archive) as archiver, Client(servers).mirror(["balance", "halt"], staleness=5) as mirror:
+    mirror = Client(servers).mirror(["balance", "halt"], staleness=5)
+    with Archiver(lab, archive) as archiver, mirror:
         lost = deposit(lab, [9_000_000])[-1]
         eventually(lambda: mirrored() == [b"9000000", None])
         with Client(servers).mirror("balance", staleness=5, file=saved) as other:

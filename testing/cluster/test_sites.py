@@ -372,7 +372,7 @@ def test_a_site_that_was_rolled_back_stays_closed_and_its_partner_keeps_the_conf
         shutil.move(tmp_path / f"copy-{voter}", live.node(voter)["data"])
     for _ in range(2):
         live.run("start", "voters")
-        eventually(lambda: any(live.info(voter).get("site_copy_ahead_seq", 0) >= number for voter in range(5)))
+        eventually(lambda: any(live.info(each).get("site_copy_ahead_seq", 0) >= number for each in range(5)))
         assert live.info(live.primary())["site_closed"] == "held"
         assert "was rolled back" in tidecast("status", "--server", live.address(0), check=False).stdout
         assert "was rolled back" in refusal(live, *ALONE)

@@ -45,7 +45,7 @@ class Session {
   void renew_patience() {
     patience_.renew();
     ages_.on_requests();
-    if (context_.services.config.timers.confirm_reads) received_at_ = Clock::now();
+    if (context_.table.header().unconfirmed_ns != 0) received_at_ = Clock::now();
   }
   // A read has waited that long, and end_patience() would have it refused.
   bool has_patient_read(Duration time) const { return patience_.has_kept_a_read(context_.now, time); }

@@ -87,7 +87,6 @@ TEST_F(ReadOnPrimary, LeavesNoCopyForTheNextReadOnceRefused) {
 using ConfirmedReads = ServerTest;
 
 TEST_F(ConfirmedReads, NoCommandShowsTheTableBeforeItsRoundTrip) {
-  config.timers.confirm_reads = true;
   node->change([](table::Table& table) {
     EXPECT_TRUE(
         table.put(table::user(layouts::kLayoutsKey), to_bytes(layouts::test::active({"k INT"}).entry()), {}));
