@@ -109,11 +109,11 @@ class HealthCheck {
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
   DateCheck dates_;
   Instant date_doubted_ = Instant::max();  // Since when.
-  bool is_date_disputed_ = false;
   health::RefusalMeter refusals_;
   Instant last_served_ = Instant::min();
   health::Roll& roll_ = context_.roll;
   bool has_enrolled_ = false;  // Since it last sent the roll.
+  bool is_date_disputed_ = false;
   Buffer padded_;
   std::array<Heard, kVoters> voters_;
   std::array<unsigned, kVoters> unechoed_{};  // Its own beacons, sent while that voter led.
