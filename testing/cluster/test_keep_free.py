@@ -5,7 +5,7 @@ import json
 import pytest
 import redis
 
-from harness import eventually, tidecast
+from harness import eventually, open_bug, tidecast
 from resp_client import ticketed
 from test_audit import connect  # noqa: F401 (fixture)
 from test_secured_commands import lab, login  # noqa: F401 (fixtures)
@@ -15,8 +15,10 @@ from test_security import SECRETS, files as plain_files  # noqa: F401 (fixture)
 @pytest.fixture
 def files(plain_files, monkeypatch):  # noqa: F811
     monkeypatch.setitem(SECRETS, "leaky", "secret-of-leaky")
+    monkeypatch.setitem(SECRETS, "branch", "secret-of-branch")
     with plain_files["passwords_file"].open("a") as passwords:
         passwords.write(f"leaky write {SECRETS['leaky']} keep_free=25%\n")
+        passwords.write(f"branch write {SECRETS['branch']} write=status:branch name=branch\n")
     return plain_files
 
 
@@ -84,3 +86,12 @@ def test_no_other_login_takes_the_room_of_a_kill_switch(connect, login):  # noqa
     tidecast("write", *login("ops"), "PUT", "halt:all", "yes")
     taken = send_until_full(ops, lambda number: ticketed(ops, "PUT", f"halt:{number}", "yes"), 200)
     assert 200 < taken < 4000, "the rest is for records of names"
+
+
+def test_a_login_of_one_key_leaves_room_for_other_writers(connect):  # noqa: F811
+    branch, desk = connect("branch"), connect("desk")
+    send_until_full(branch, lambda number: ("CLAIM", f"tidecast-write-{number:016x}-branch"), 500)
+    order = desk.pipeline(transaction=False).execute_command(*ticketed(desk, "PUT", "order:1", "x"))
+    reply, = order.execute(raise_on_error=False)
+    with open_bug("K2320"):
+        assert isinstance(reply, int)
