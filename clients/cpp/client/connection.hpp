@@ -44,7 +44,7 @@ struct Identity {
   bool is_primary = false;
   bool is_serving = false;
   bool checks_times = false;  // Its CHANGES takes TIME.
-  Duration staleness{};  // Its bound.
+  Duration staleness{};       // Its bound.
   Instant heard{};
 
   bool is_voter() const { return number < kVoters; }
