@@ -138,8 +138,9 @@ void Neighbours::keep_best(bool may_retry) {
       if (kept != kWanted) continue;
       // One that has served such a find must not make way for one that was never asked.
       const std::lock_guard lock(mutex_);
-      std::stable_partition(at + 1, ranked.end(), [now = Clock::now()](const std::shared_ptr<Node>& each) {
-        return each->is_connected && now >= each->shunned_until;
+      std::ranges::sort(at + 1, ranked.end(), {}, [now = Clock::now()](const std::shared_ptr<Node>& each) {
+        return std::tuple(now < each->shunned_until, !each->is_connected, each->is_voter, each->is_primary,
+                          each->place);
       });
     } else if (const std::lock_guard lock(mutex_); node->idle) {
       node->idle.reset();
