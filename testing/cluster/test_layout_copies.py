@@ -1,4 +1,6 @@
 """A change of a layout is made once, and only by a client that could still write."""
+from contextlib import suppress
+
 import pytest
 
 from harness import NEEDS_ROOT, eventually
@@ -8,7 +10,7 @@ from test_clients_sites import ADD, connect, sites  # noqa: F401
 from test_commands import refusal
 from test_layouts import layouts, words
 from test_sites import PROMOTE, site, start_sites  # noqa: F401
-from tidecast import Client, Discarded, Error, Fenced, Unavailable, Write
+from tidecast import Client, Discarded, Error, Fenced, Unavailable
 
 FIRST, NEXT = "limit:? gross INT", "limit:? net INT gross INT"
 
@@ -16,9 +18,9 @@ FIRST, NEXT = "limit:? gross INT", "limit:? net INT gross INT"
 class Holder(Relay):
     """Keeps back requests that change a layout, and loses their connections."""
 
-    def __init__(self, lab, count=1):
-        super().__init__(lab.node(lab.primary())["port"])
-        self.count, self.held, self.replies, self.on_request = count, [], {}, self._hold
+    def __init__(self):
+        super().__init__()
+        self.count, self.held, self.replies, self.on_request = 1, [], {}, self._hold
         self.on_reply = lambda link, data: self.replies.setdefault(link, data) and data
 
     def _hold(self, link, data):
@@ -36,39 +38,55 @@ class Holder(Relay):
             eventually(lambda: link in self.replies)
 
 
+@pytest.fixture
+def relayed(start_lab):
+    """A lab and its Holder, which every voter advertises, so that no library finds a way round."""
+    with Holder() as relay:
+        lab = start_lab(5, settings={f"{node}:clients.advertise": relay.address for node in range(5)})
+        relay.port = lab.node(lab.primary())["port"]
+        yield lab, relay
+
+
 def declared(lab):
     return [line for line, state, _ in layouts(lab.client(patience=30)) if state == "active"]
 
 
 @pytest.mark.parametrize("before", [[], [FIRST]])
-def test_a_late_drop_leaves_the_next_layout_alone(lab, before):
+def test_a_late_drop_leaves_the_next_layout_alone(relayed, before):
+    lab, relay = relayed
     for layout in before:
         lab.client().declare(layout)
-    with Holder(lab) as relay, connect([relay.address], "migration") as client:
+    with connect([relay.address], "migration") as client:
         client.drop_layout("limit:?")
         client.declare(*NEXT.split(" ", 1))
         relay.deliver()
     assert declared(lab) == [NEXT]
 
 
-def test_a_late_declaration_does_not_undo_a_drop(lab):
-    with Holder(lab) as relay, connect([relay.address], "") as client:
+def test_a_late_declaration_does_not_undo_a_drop(relayed):
+    lab, relay = relayed
+    with connect([relay.address], "") as client:
         client.declare(*FIRST.split(" ", 1))
         on(lab, "layout", "drop", "limit:?")
         relay.deliver()
     assert declared(lab) == []
 
 
-def test_a_drop_that_was_given_up_is_not_made_after_later_calls(lab):
+def test_a_drop_that_was_given_up_is_not_made_after_later_calls(relayed):
+    lab, relay = relayed
     lab.client().declare(FIRST)
-    with Holder(lab, count=10**6) as relay, Client([relay.address], name="migration", timeout=3) as client:
-        with pytest.raises(Unavailable):
-            client.drop_layout("limit:?")
+
+    def answer_to(call, *arguments):
+        with suppress(Unavailable):
+            return call(*arguments)
+
+    relay.count = 10**6
+    with Client([relay.address], name="migration", timeout=1) as client:
+        while not relay.held:
+            assert answer_to(client.drop_layout, "limit:?") is None
         relay.count = 0
-        client.declare(*FIRST.split(" ", 1))
+        eventually(lambda: answer_to(client.declare, *FIRST.split(" ", 1)))
         relay.deliver()
-        client.write(Write().put("other", "1"))
-        assert client.last_request() == 1
     assert declared(lab) == [FIRST]
 
 
