@@ -184,8 +184,9 @@ TEST_F(FeedsTest, TheLastWriteAndItsRecordsOutlastPollsThatGiveNothing) {
                     second = declare(14, {"other", "INT"});
   add(11, {{put, 0, layouts::kLayoutsKey, first}});
   add(12, {{put, 0, "tidecast:import", "done"}, {put, 0, "k:1", "sixteen bytes ok"}});
-  add(13, {{put, 0, "tidecast:import", "DONE"}, {put, 0, "k:1", "SIXTEEN BYTES OK"}});
   ASSERT_TRUE(changes.next(30s) && values.next(30s));
+  // It has a reply to itself, so the next lands on its bytes.
+  add(13, {{put, 0, "tidecast:import", "DONE"}, {put, 0, "k:1", "SIXTEEN BYTES OK"}});
   const Event<Change> change = changes.next(30s).value();
   const Event<Update> update = values.next(30s).value();
   const Record named = changes.record(change.changes[0]),
