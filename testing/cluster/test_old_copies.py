@@ -224,7 +224,7 @@ def test_they_lose_nothing_that_no_witness_outlived(lab):
 def test_a_witness_whose_disk_is_slow_forgets_nothing_in_a_crash(start_lab):
     lab = start_lab(5, "--machine-faults", settings=BRISK)
     put_witnessed(lab, 1)
-    lab.run("disk", 5, "--sync-delay", "60s")
+    lab.run("disk", 5, "--sync-delay", "600s")
     for amount in range(2, 5):  # By the second, a sync is under way.
         before = saved_mark(lab)
         put_witnessed(lab, amount)
