@@ -81,6 +81,16 @@ def test_status_warns_of_a_network_that_could_not_carry_the_cluster_alone(start_
         eventually(lambda: not warnings(), 30)
 
 
+@pytest.mark.parametrize("narrow, wide", ["AB", "BA"])
+def test_status_names_the_network_that_is_narrow(start_lab, narrow, wide):
+    lab = start_lab(5, "--networks", 2)
+    lab.run("fault", "--network", narrow.lower(), "--mtu", 1500)
+    expected = f"network {narrow} brings it only smaller frames than {wide}"
+    eventually(lambda: expected in str(status(lab)["warnings"]))
+    lab.run("heal")
+    eventually(lambda: "smaller frames" not in str(status(lab)["warnings"]))
+
+
 def test_what_both_networks_lose_is_repaired(start_lab):
     lab = start_lab(6, "--networks", 2, settings=STEADY)
     cluster = Cluster(lab)

@@ -63,6 +63,8 @@ class Arbiter {
   std::uint8_t dead_sides() const;
   // For each side that is not dead: one more than the number of a node whose frames it keeps losing, or zero.
   std::array<std::uint32_t, frame::kSides> lossy_from() const;
+  // Whether that side works, but brings only smaller frames than the other.
+  bool is_narrow(std::size_t side) const { return widths_.is_narrow(side); }
   // Frames that were too large for a side.
   std::uint64_t oversized() const { return oversized_; }
   frame::Envelope& envelope() { return envelope_; }

@@ -26,6 +26,8 @@ class WidthMeter {
 
   // Whether every side that works has lately carried frames of that size, or none has.
   bool fits(std::size_t mtu) const { return mtu <= most_; }
+  // Whether it is that side which keeps some from fitting.
+  bool is_narrow(std::size_t side) const { return most_ != SIZE_MAX && side == narrow_; }
 
  private:
   static constexpr int kWindow = 128;     // About five trials of each size.
@@ -51,12 +53,13 @@ class WidthMeter {
       most_ = SIZE_MAX;
     } else if (other.count >= kLeastTrials) {
       most_ = least.mtu;
+      narrow_ = narrow;
     }
     tally_ = {};
   }
 
   Tally tally_;
-  std::size_t most_ = SIZE_MAX;
+  std::size_t most_ = SIZE_MAX, narrow_ = 0;
 };
 
 }  // namespace tidecast::link

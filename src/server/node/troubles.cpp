@@ -31,6 +31,8 @@ std::string describe_troubles(std::uint32_t bits) {
       "start again",
       "its date is not that of two other voters, so it fails every RECENT while it leads: set the hosts' "
       "clocks",
+      "network A brings it only smaller frames than B does: check the MTU of that one's switches",
+      "network B brings it only smaller frames than A does: check the MTU of that one's switches",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -30,6 +30,8 @@ enum class Trouble : std::uint8_t {
   disk_full,
   left_tsc,
   date_disputed,
+  network_a_narrow,
+  network_b_narrow,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {
