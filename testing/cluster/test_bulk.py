@@ -221,6 +221,15 @@ def test_a_full_table_stops_an_import_at_a_known_row(lab, tmp_path):
     assert exported(lab, "--half-loaded") == dict(list(book.items())[:rows_loaded(lab)])
 
 
+def test_an_import_that_puts_nothing_leaves_no_name(lab, tmp_path):
+    write_book(tmp_path / "book.csv", 400, value="v" * 100_000)
+    names = []
+    for _ in range(4):
+        assert "the table is full" in refusal(lab, "import", *whole(tmp_path / "book.csv"))
+        names.append(lab.client().call("ONCENAMES"))
+    assert [len(each) for each in names] == [1] * 4
+
+
 def restore_all(lab, *arguments):
     lab.run("kill", "voters")
     folders = [Path(lab.node(number)["data"]) for number in range(5)]

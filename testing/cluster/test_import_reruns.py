@@ -155,6 +155,79 @@ def test_rows_that_were_imported_are_put_again_only_on_request(lab, tmp_path):
         lab.client().call("PUT", "account:1", "traded")
 
 
+def test_a_restart_that_has_not_reported_is_remembered_past_other_imports(lab, tmp_path, spawn):  # noqa: F811
+    write_book(file := tmp_path / "book.csv", 3)
+    kill_before_the_report(spawn, *whole(file), "--restart", "--server", lab.address(5))
+    lab.converge(lab.client().call("PUT", "account:1", "traded"))
+    on(lab, *PIPED, input="".join(ROWS))
+    again = on(lab, "import", *whole(file), "--restart", check=False)
+    assert (again.returncode, value_of(lab, "account:1")) == (3, b"traded")
+    for flags in (again.stderr.split("give ")[-1].split(), ["--restart"]):
+        assert "Imported 3 rows" in on(lab, "import", *whole(file), *flags).stdout
+
+
+@pytest.mark.parametrize("flags", [(), ("--restart",)], ids=["plain", "restart"])
+def test_a_finished_import_does_not_resume_another_that_starts_alike(lab, flags):
+    today = ("import", "-", "--rows", 5, *flags)
+    on(lab, *PIPED, *flags, input="".join(ROWS))
+    refusal(lab, *today, input="".join(ROWS[:2]))
+    lab.converge(lab.client().call("PUT", "d", "traded"))
+    assert "is of another" in refusal(lab, *PIPED, *flags, input="".join(ROWS))
+    assert value_of(lab, "d") == b"traded" and value_of(lab, MARKER).startswith(b"loading")
+    assert "Resumed after row 1." in on(lab, *today, input="".join(ROWS) + "e,5\n").stdout
+
+
+def stop_part_way(lab, spawn, file):  # noqa: F811
+    process = spawn("import", *whole(file), "--rate", 2, "--server", lab.address(5))
+    eventually(lambda: (value_of(lab, MARKER) or b"").startswith(b"loading"))
+    process.kill()
+    process.wait()
+
+
+@pytest.mark.parametrize("flags", [(), ("--restart",)], ids=["resumed", "replaced"])
+def test_a_stopped_file_is_not_put_again_once_another_has_taken_its_place(lab, tmp_path, spawn, flags):  # noqa: F811
+    write_book(file := tmp_path / "book.csv", 300)
+    (other := tmp_path / "other.csv").write_text(file.read_text().replace("v299", "w299"))
+    stop_part_way(lab, spawn, file)
+    on(lab, "import", *whole(other), *flags)
+    lab.converge(lab.client().call("PUT", "account:0", "traded"))
+    assert refusal(lab, "import", *whole(file)).endswith("give --restart\n")
+    assert value_of(lab, "account:0") == b"traded"
+    assert "Imported 300 rows" in on(lab, "import", *whole(file), "--restart").stdout
+
+
+def test_a_stopped_pipe_is_not_put_again_once_another_has_taken_its_place(lab, tmp_path):
+    (file := tmp_path / "rows.csv").write_text("".join(ROWS))
+    refusal(lab, *PIPED, input="".join(ROWS[:3]))
+    on(lab, "import", "-", "--rows", 3, "--restart", input="key,value\nx,1\ny,2\nz,3\n")
+    on(lab, "import", "-", "--rows", 3, input="key,value\nu,4\nv,5\nw,6\n")
+    assert [value_of(lab, key) for key in "xyzuvw"] == [b"%d" % n for n in range(1, 7)]
+    lab.converge(lab.client().call("PUT", "exposure", 900))
+    assert "the first rows" in refusal(lab, *PIPED, input="".join(ROWS))
+    assert "the first rows" in refusal(lab, "import", *whole(file))
+    assert value_of(lab, "exposure") == b"900"
+    assert "Imported 4 rows" in on(lab, *PIPED, "--restart", input="".join(ROWS)).stdout
+    assert [value_of(lab, key) for key in ("exposure", "b", "c", "d")] == [b"0", b"2", b"3", b"4"]
+
+
+def test_a_repeated_import_that_stopped_is_resumed(lab, tmp_path, spawn):  # noqa: F811
+    write_book(file := tmp_path / "book.csv", 300)
+    on(lab, "import", *whole(file))
+    stop_part_way(lab, lambda *words: spawn(*words, "--restart"), file)
+    lab.converge(lab.client().call("PUT", "account:0", "traded"))
+    assert "Resumed" in on(lab, "import", *whole(file)).stdout
+    assert value_of(lab, "account:0") == b"traded"
+
+
+def test_a_pipe_of_wide_records_is_one_write_only_if_it_is_small(lab):
+    on(lab, "layout", "declare", "doc:? id INT notes TEXT 16000")
+    for rows, note, length in ((100, 400, "--rows"), (500, 5, "--bytes")):
+        text = "key,id,notes\n" + "".join(f"doc:{i},{i},{'n' * note}\n" for i in range(rows))
+        done = on(lab, "import", "-", length, rows if length == "--rows" else len(text), input=text)
+        assert f"Imported {rows} rows" in done.stdout
+        assert all(value_of(lab, f"doc:{i}").count(b"n" * note) == 1 for i in (0, 50, rows - 1))
+
+
 def test_a_marker_of_a_later_release_is_not_overrun(lab):
     refusal(lab, *PIPED, "--restart", input="".join(ROWS[:2]))
     assert re.fullmatch(rb"loading run=\w{8} rows=1 digest=\w{16} expected=4 restart=yes",

@@ -64,19 +64,22 @@ class Importer {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
     const bool resumes = earlier && !earlier->done && !replaces(*earlier);
+    if (earlier) {
+      earlier_run_ = earlier->run;
+      marker_.earlier = resumes ? earlier->earlier : earlier->inputs();
+      for (const EarlierInput& same : rows.among(marker_.earlier)) {
+        require_leave_to_repeat(same, *earlier, resumes);
+        std::erase(marker_.earlier, same);  // It is the latest from now on.
+      }
+    }
     if (resumes) {
       require_same_prefix(*earlier);
       require_no_hole(*earlier);
       skip_loaded(*earlier, rows);
-    } else if (earlier) {
-      require_new(*earlier, rows);
     }
     const std::uint64_t resumed_after = marker_.loaded.rows;
-    if (earlier) {
-      earlier_run_ = earlier->run;
-      marker_.earlier = earlier->finished();
-      marker_.earlier.resize(std::min(marker_.earlier.size(), Marker::kMostEarlier));
-    }
+    marker_.earlier.resize(std::min(marker_.earlier.size(), Marker::kMostEarlier));
+    marker_.input = resumes ? earlier->input : rows.whole().value_or(Tally{});
     marker_.begun = resumes ? earlier->begun : options_.restart ? Begun::with_restart : Begun::plainly;
     marker_.run = unpredictable<std::uint32_t>();
     client_ = client_for(nodes_, options_.access, name_of(marker_.run), kTimeout);
@@ -116,20 +119,33 @@ class Importer {
     return earlier.begun == Begun::plainly ? "--restart" : "--replace " + id_of(earlier.run);
   }
 
-  // Nothing shows that a report reached its operator, who may therefore mean to resume. So only --restart
-  // loads the same rows again, and not even that if it may be the very command that has not reported.
-  void require_new(const Marker& last, RowSource& rows) const {
+  // No run puts a row that an earlier run of its input has put, unless the operator said so for this very
+  // run. Nothing shows that a report reached its operator, who may therefore mean to resume. So it takes
+  // --restart, or --replace if the command that has not reported had --restart itself.
+  void require_leave_to_repeat(const EarlierInput& same, const Marker& last, bool resumes) const {
     if (options_.replaces == id_of(last.run)) return;
-    const bool may_be_this_command = last.done && last.cluster && last.begun == Begun::with_restart;
-    if (options_.restart && !may_be_this_command) return;
-    for (const Tally& finished : options_.restart ? std::vector{last.loaded} : last.finished()) {
-      if (finished.rows == 0 || !rows.may_have(finished.rows) || rows.check_whole() != finished) continue;
-      throw AlreadyLoaded(fmt::format(
-          "nothing was put, because an earlier run has loaded all these {} rows. That import is whole, and "
-          "later writes stand. To load {} from its first row, over any later writes to its keys, give {}",
-          finished.rows, reader_.lines().name(),
-          may_be_this_command && finished == last.loaded ? option_to_replace(last) : "--restart"));
+    if (options_.restart && !same.has_used_restart && !resumes) return;
+    const bool needs_name = same.has_used_restart || (!last.done && last.begun != Begun::plainly);
+    const std::string advice =
+        fmt::format("To load {} from its first row, over any later writes to its keys, give {}",
+                    reader_.lines().name(), needs_name ? "--replace " + id_of(last.run) : "--restart");
+    if (!last.done) {
+      fail(
+          "nothing was put, because an earlier run has loaded rows of this input, and the unfinished import "
+          "is "
+          "of another. Give that one to resume it, or keys that neither has loaded will pass for absent. {}",
+          advice);
     }
+    if (same.kind != EarlierInput::Kind::finished) {
+      fail(
+          "nothing was put, because an earlier run has loaded the first rows of this input. It cannot be "
+          "resumed, since another import took its place. {}",
+          advice);
+    }
+    throw AlreadyLoaded(fmt::format(
+        "nothing was put, because an earlier run has loaded all these {} rows. That import is whole, and "
+        "later writes stand. {}",
+        same.tally.rows, advice));
   }
 
   // The rest of a pipe could otherwise have keys that pass for absent.
@@ -172,6 +188,9 @@ class Importer {
   }
 
   void mark_done() {
+    // Another input has resumed the one that began it.
+    if (marker_.input.rows > 0 && marker_.input != marker_.loaded) marker_.earlier = marker_.inputs();
+    marker_.input = {};
     marker_.done = true;
     marker_.expected = 0;
     marker_.prefix.clear();
@@ -190,6 +209,8 @@ class Importer {
       load_from(rows);
       require_all_rows();
     } catch (const BadRow& bad) {
+      is_atomic_ = false;
+      put_first_rows();
       submit();
       settle(0);
       fail("{}\nThe {} rows before it are loaded. Mend it, and run this again to go on from there.",
@@ -253,36 +274,52 @@ class Importer {
   }
 
   // Such an input is one write, however large its records are. It goes by what is known of its size so far.
-  bool is_atomic() const {
+  bool is_small(std::uint64_t rows) const {
     const Lines& lines = reader_.lines();
-    return options_.rate == 0 && std::max(marker_.loaded.rows, marker_.expected) < kBatchRows &&
+    return options_.rate == 0 && std::max(rows, marker_.expected) < kBatchRows &&
            std::max({lines.offset(), lines.size(), reader_.options().bytes.value_or(0)}) < kBatchBytes;
   }
 
   void load_from(RowSource& source) {
     Progress progress("Importing", reader_.lines().size());
-    const std::size_t most_rows = options_.rate > 0 ? std::min(options_.rate, kBatchRows) : kBatchRows;
-    std::size_t rows = 0;
-    std::size_t bytes = 0;
-    std::size_t fields = 0;
     for (; source.row(); source.advance()) {
       if (reader_.is_in_doubt()) source.check_whole();
       const Row& row = *source.row();
       layouts_.declare(source.declared());
-      bytes += row.key.size() + row.value.size();
-      if (row.layout) {
-        fields += put_fields(row);
-      } else {
-        write_.put(row.key, row.value);
+      if (is_atomic_ && is_small(marker_.loaded.rows + first_rows_.size() + 1)) {
+        first_rows_.push_back({std::string(row.key), std::string(row.value), row.layout != nullptr});
+        continue;
       }
-      marker_.loaded.count(row);
-      if ((++rows < most_rows && bytes < kBatchBytes && fields < kBatchFields) || is_atomic()) continue;
-      submit();
-      settle(kMostPendingBatches);
-      if (options_.rate > 0) pace(rows);
-      progress.show(reader_.lines().offset());
-      rows = bytes = fields = 0;
+      is_atomic_ = false;
+      put_first_rows();
+      put(row);
+      if (batch_.rows == 0) progress.show(reader_.lines().offset());
     }
+    put_first_rows();
+  }
+
+  void put_first_rows() {
+    for (const auto& [key, value, has_fields] : first_rows_)
+      put({key, value, has_fields ? reader_.layouts().of_key(key) : nullptr});
+    first_rows_.clear();
+  }
+
+  void put(const Row& row) {
+    const std::size_t most_rows = options_.rate > 0 ? std::min(options_.rate, kBatchRows) : kBatchRows;
+    ++batch_.rows;
+    batch_.bytes += row.key.size() + row.value.size();
+    if (row.layout) {
+      batch_.fields += put_fields(row);
+    } else {
+      write_.put(row.key, row.value);
+    }
+    marker_.loaded.count(row);
+    if (is_atomic_ || (batch_.rows < most_rows && batch_.bytes < kBatchBytes && batch_.fields < kBatchFields))
+      return;
+    submit();
+    settle(kMostPendingBatches);
+    if (options_.rate > 0) pace(batch_.rows);
+    batch_ = {};
   }
 
   // Returns how many the record has.
@@ -312,7 +349,8 @@ class Importer {
     write_.clear().equals(Marker::kKey, Marker::kRunOffset, id_of(marker_.run));
     if (has_begun_) return;
     const Outcome first = client_.next();
-    if (is_atomic() && first.reason.starts_with("ERR")) {
+    if (!first && first.status != Outcome::Status::unknown) release_unused_name();
+    if (is_atomic_ && first.reason.starts_with("ERR")) {
       fail(
           "the primary refused the import, which is one write: {}. If its records are too large for that, "
           "give "
@@ -322,6 +360,11 @@ class Importer {
     require_applied(first);
     has_begun_ = true;
     if (earlier_run_) client_for(nodes_, options_.access, name_of(*earlier_run_), kTimeout).forget();
+  }
+
+  // No marker names this run, so no later one would.
+  void release_unused_name() try { client_.forget(); } catch (const std::runtime_error& error) {
+    say("warning: the name {} may stay in use: {}\n", name_of(marker_.run), error.what());
   }
 
   void settle(std::size_t most_pending) {
@@ -338,6 +381,16 @@ class Importer {
   // It only reads until the run has its id.
   Client client_ = client_for(nodes_, options_.access, name_of(0), kTimeout);
   Write write_;
+  struct {
+    std::size_t rows = 0, bytes = 0, fields = 0;
+  } batch_;  // In `write_`.
+  // These wait while the input may yet prove small enough to be one write.
+  struct FirstRow {
+    std::string key, value;
+    bool has_fields;
+  };
+  std::vector<FirstRow> first_rows_;
+  bool is_atomic_ = true;
   std::vector<NamedValue> fields_;
   NewLayouts layouts_{nodes_, reader_};
   Instant due_;

@@ -16,7 +16,24 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr std::array<std::string_view, 3> kBegun = {"", " restart=no", " restart=yes"};
-constexpr std::string_view kEarlier = " earlier=";
+constexpr std::array<std::string_view, 3> kKinds = {"", ":stopped", ":first"};
+constexpr std::string_view kInput = " input=", kEarlier = " earlier=", kUsedRestart = ":restart";
+
+std::string word_of(const Tally& tally) { return fmt::format("{}:{:016x}", tally.rows, tally.digest); }
+
+Tally tally_in(const std::string& word) {
+  Tally tally;
+  return std::sscanf(word.c_str(), "%" SCNu64 ":%" SCNx64, &tally.rows, &tally.digest) == 2 ? tally : Tally{};
+}
+
+// Returns what followed `name`.
+std::string cut_from(std::string& text, std::string_view name) {
+  const std::size_t at = text.find(name);
+  if (at == std::string::npos) return "";
+  std::string value = text.substr(at + name.size());
+  text.resize(at);
+  return value;
+}
 
 std::string prefix_word(const std::string& prefix) {
   return prefix.empty() ? "" : std::string(table::kPrefixWord) + absl::BytesToHexString(prefix);
@@ -31,11 +48,14 @@ void Tally::count(const Row& row) {
   digest += XXH3_64bits(row.value.data(), row.value.size());
 }
 
-std::vector<Tally> Marker::finished() const {
-  std::vector<Tally> all = earlier;
-  if (!done || loaded.rows == 0) return all;
-  std::erase(all, loaded);
-  all.insert(all.begin(), loaded);
+std::vector<EarlierInput> Marker::inputs() const {
+  using enum EarlierInput::Kind;
+  std::vector<EarlierInput> all = earlier;
+  if (loaded.rows == 0) return all;
+  const EarlierInput own{.tally = input.rows > 0 ? input : loaded,
+                         .kind = done ? finished : (input.rows > 0 ? stopped : first_rows),
+                         .has_used_restart = begun == Begun::with_restart && (!done || cluster)};
+  all.insert(all.begin(), own);
   return all;
 }
 
@@ -44,21 +64,27 @@ std::string Marker::encode() const {
       "{}run={:08x}{} rows={} digest={:016x}{}{}{}", done ? "done " : table::kUnfinished, run,
       prefix_word(prefix), loaded.rows, loaded.digest, expected ? fmt::format(" expected={}", expected) : "",
       cluster ? " cluster=" + to_string(cluster) : "", kBegun.at(static_cast<std::size_t>(begun)));
-  for (const Tally& each : earlier)
-    text += fmt::format("{}{}:{:016x}", &each == earlier.data() ? kEarlier : ",", each.rows, each.digest);
+  if (input.rows > 0) text.append(kInput).append(word_of(input));
+  for (const EarlierInput& each : earlier) {
+    text += fmt::format("{}{}{}{}", &each == earlier.data() ? kEarlier : ",", word_of(each.tally),
+                        kKinds.at(static_cast<std::size_t>(each.kind)),
+                        each.has_used_restart ? kUsedRestart : "");
+  }
   return text;
 }
 
 std::optional<Marker> Marker::decode(std::string_view text) {
   Marker marker{.done = text.starts_with("done"), .prefix = table::unloaded_prefix(text).value_or("")};
-  std::string rest(text.substr(0, text.find(kEarlier)));
-  if (rest.size() < text.size()) {
-    for (const auto word : absl::StrSplit(std::string(text.substr(rest.size() + kEarlier.size())), ',')) {
-      Tally& each = marker.earlier.emplace_back();
-      if (std::sscanf(std::string(word).c_str(), "%" SCNu64 ":%" SCNx64, &each.rows, &each.digest) != 2)
-        return std::nullopt;
+  std::string rest(text);
+  for (const auto each : absl::StrSplit(cut_from(rest, kEarlier), ',', absl::SkipEmpty())) {
+    const std::string word(each);
+    EarlierInput& input = marker.earlier.emplace_back(tally_in(word));
+    for (const auto kind : {EarlierInput::Kind::stopped, EarlierInput::Kind::first_rows}) {
+      if (word.find(kKinds.at(static_cast<std::size_t>(kind))) != std::string::npos) input.kind = kind;
     }
+    input.has_used_restart = word.ends_with(kUsedRestart);
   }
+  marker.input = tally_in(cut_from(rest, kInput));
   if (!marker.prefix.empty()) rest.erase(table::kPrefixWordOffset, prefix_word(marker.prefix).size());
   for (const Begun each : {Begun::plainly, Begun::with_restart}) {
     if (rest.ends_with(kBegun.at(static_cast<std::size_t>(each)))) marker.begun = each;

@@ -17,6 +17,19 @@ struct Tally {
   bool operator==(const Tally&) const = default;
 };
 
+// An input of which an import has put rows.
+struct EarlierInput {
+  // Of a pipe that stopped, only the first rows are known.
+  enum class Kind { finished, stopped, first_rows };
+
+  Tally tally;
+  Kind kind = Kind::finished;
+  // It was begun with --restart and has not reported, so that option may be a part of the same command again.
+  bool has_used_restart = false;
+
+  bool operator==(const EarlierInput&) const = default;
+};
+
 // The value of the key that says how far the latest import has come. Every write of an import sets it, so it
 // is exact at every sequence number.
 struct Marker {
@@ -34,10 +47,11 @@ struct Marker {
       0;  // The rows that it needs to be done. Zero from then, and from earlier releases.
   // Kept through every resume. The markers of 0.8.0 and earlier do not say.
   enum class Begun { unknown, plainly, with_restart } begun{};
-  std::vector<Tally> earlier;  // The imports that were finished before this one, newest first.
+  Tally input;                        // All the rows that it was begun with, if known, until it is done.
+  std::vector<EarlierInput> earlier;  // The other inputs, newest first.
 
-  // Those, after this one if it is done.
-  std::vector<Tally> finished() const;
+  // Those, after this one's.
+  std::vector<EarlierInput> inputs() const;
   std::string encode() const;
   // Empty if something else wrote the key.
   static std::optional<Marker> decode(std::string_view text);

@@ -16,12 +16,19 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr std::string_view kPartialPrefix = "tidecast-partial-";
+constexpr std::size_t kPartialDigits = 16;
+
+bool is_partial(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.size() == kPartialPrefix.size() + kPartialDigits && name.starts_with(kPartialPrefix) &&
+         name.find_first_not_of("0123456789abcdef", kPartialPrefix.size()) == std::string::npos;
+}
 
 // A writer locks its file before the first byte, and holds the lock for as long as it lives.
 void remove_abandoned(const fs::path& folder) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
-    if (!entry.path().filename().string().starts_with(kPartialPrefix)) continue;
+    if (!is_partial(entry.path())) continue;
     const Fd file(::open(entry.path().c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     if (file && ::lseek(file.get(), 0, SEEK_END) > 0 && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0)
       fs::remove(entry.path(), ignored);
@@ -41,10 +48,13 @@ OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)), ma
     file_ = Appender(Fd(::dup(STDOUT_FILENO)), path_);
     return;
   }
+  if (is_partial(path_))
+    fail("{} is named like an unfinished file, which would be removed: choose another name", path_.string());
   require_free_name();
   const fs::path folder = fs::absolute(path_).parent_path();
   remove_abandoned(folder);
-  partial_ = folder / fmt::format("{}{:016x}", kPartialPrefix, unpredictable<std::uint64_t>());
+  partial_ =
+      folder / fmt::format("{}{:0{}x}", kPartialPrefix, unpredictable<std::uint64_t>(), kPartialDigits);
   constexpr int kFlags = O_WRONLY | O_APPEND | O_CLOEXEC;
   Fd fd(::open(folder.c_str(), O_TMPFILE | kFlags, 0600));
   is_nameless_ = static_cast<bool>(fd);

@@ -1,5 +1,8 @@
 #include "bulk/row_source.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "bulk/progress.hpp"
 #include "disk/spill_file.hpp"
 
@@ -36,7 +39,9 @@ RowSource::RowSource(RowReader& reader) : reader_(reader) {
 }
 
 void RowSource::advance() {
-  row_ = held_ ? take_held() : reader_.next();
+  row_ = take_held();
+  if (row_ || (held_ && whole_)) return;
+  row_ = reader_.next();
   if (row_ && !whole_) read_.count(*row_);
 }
 
@@ -44,20 +49,61 @@ bool RowSource::may_have(std::uint64_t rows) const {
   return whole_ ? whole_->rows == rows : reader_.expected_rows().value_or(rows) == rows;
 }
 
-Tally RowSource::check_whole() try {
-  if (whole_) return *whole_;
-  Fd file = disk::nameless_file(disk::spill_folder());
-  if (file) held_.reset(::fdopen(file.get(), "w+"));
-  if (!held_) fail_to_hold();
-  file.release();
-  if (row_) hold(*row_);
-  while (const auto row = reader_.next()) {
-    read_.count(*row);
-    hold(*row);
+std::vector<EarlierInput> RowSource::among(std::vector<EarlierInput> inputs) {
+  const auto rows_to_read = [](const EarlierInput& input) {
+    return input.kind == EarlierInput::Kind::first_rows ? input.tally.rows : UINT64_MAX;
+  };
+  std::ranges::stable_sort(inputs, {}, rows_to_read);
+  std::optional<RowReader> ahead;
+  Tally of_file;
+  const auto first = [&](std::uint64_t rows) {
+    if (!reader_.lines().is_file()) {
+      hold_up_to(rows);
+      return read_;
+    }
+    if (!ahead) ahead.emplace(reader_.lines().again(), reader_.options());
+    for (std::optional<Row> row; of_file.rows < rows && (row = ahead->next());) of_file.count(*row);
+    return of_file;
+  };
+  std::vector<EarlierInput> found;
+  for (const EarlierInput& input : inputs) {
+    if (input.kind == EarlierInput::Kind::first_rows) {
+      if (first(input.tally.rows) == input.tally) found.push_back(input);
+    } else if (may_have(input.tally.rows)) {
+      check_whole();
+      if (whole_ == input.tally) found.push_back(input);
+    }
   }
-  if (std::fseek(held_.get(), 0, SEEK_SET) != 0) fail_to_hold();
+  return found;
+}
+
+// The file holds the current row, and then those that follow it.
+void RowSource::hold_up_to(std::uint64_t rows) try {
+  if (whole_ || read_.rows >= rows) return;
+  if (!held_) {
+    Fd file = disk::nameless_file(disk::spill_folder());
+    if (file) held_.reset(::fdopen(file.get(), "w+"));
+    if (!held_) fail_to_hold();
+    file.release();
+  }
+  if (std::fseek(held_.get(), 0, SEEK_END) != 0) fail_to_hold();
+  if (held_rows_ > 0) {
+    ++held_rows_;
+  } else {
+    taken_at_ = std::ftell(held_.get());
+    if (row_) hold(*row_);
+  }
+  while (!whole_ && read_.rows < rows) {
+    if (const auto row = reader_.next()) {
+      read_.count(*row);
+      hold(*row);
+    } else {
+      whole_ = read_;
+    }
+  }
+  if (std::fseek(held_.get(), taken_at_, SEEK_SET) != 0) fail_to_hold();
+  next_at_ = taken_at_;
   row_ = take_held();
-  return whole_.emplace(read_);
 } catch (const BadRow& bad) {
   throw Error(bad.what());  // The rows before it are not to be loaded.
 }
@@ -78,6 +124,7 @@ std::optional<Row> RowSource::take_held() {
   if (std::fread(&head, sizeof head, 1, held_.get()) != 1) fail_to_hold();
   taken_.resize(head.key_size + head.value_size);
   if (std::fread(taken_.data(), 1, taken_.size(), held_.get()) != taken_.size()) fail_to_hold();
+  taken_at_ = std::exchange(next_at_, next_at_ + static_cast<long>(sizeof head + taken_.size()));
   const std::string_view key = std::string_view(taken_).substr(0, head.key_size);
   return Row{key, std::string_view(taken_).substr(key.size()),
              head.has_fields ? reader_.layouts().of_key(key) : nullptr};

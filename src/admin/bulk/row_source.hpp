@@ -24,12 +24,17 @@ class RowSource {
   }
   // Those that the input has at least.
   std::uint64_t least_rows() const { return least_rows_; }
-  // False if the input cannot have just so many.
-  bool may_have(std::uint64_t rows) const;
-  // Of all the input's rows. From then on, advance() finds no fault in them.
-  Tally check_whole();
+  // Of all the input's rows, if its end has been seen.
+  const std::optional<Tally>& whole() const { return whole_; }
+  // Those of `inputs` that this one is. It reads as far ahead as that takes, and comes before any advance().
+  std::vector<EarlierInput> among(std::vector<EarlierInput> inputs);
+  // From then on, advance() finds no fault in the rows.
+  void check_whole() { hold_up_to(UINT64_MAX); }
 
  private:
+  // False if the input cannot have just so many.
+  bool may_have(std::uint64_t rows) const;
+  void hold_up_to(std::uint64_t rows);
   void hold(const Row& row);
   std::optional<Row> take_held();
 
@@ -40,7 +45,8 @@ class RowSource {
   Tally read_;                    // From a pipe.
   std::optional<Tally> whole_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> held_{nullptr, std::fclose};
-  std::uint64_t held_rows_ = 0;
+  std::uint64_t held_rows_ = 0;      // After the current one.
+  long taken_at_ = 0, next_at_ = 0;  // Where it and the next one start in the file.
   std::string taken_;
 };
 

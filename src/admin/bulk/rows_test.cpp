@@ -539,13 +539,18 @@ TEST(OutputFile, OneWhoseDraftWasCutReplacesNothing) {
 
 TEST(OutputFile, RemovesOnlyTheDraftsThatNobodyIsWriting) {
   const Scratch scratch;
-  for (const char* name : {"tidecast-partial-left", "tidecast-partial-busy", "book.partial-AbCdEf"})
+  for (const char* name :
+       {"tidecast-partial-0123456789abcdef", "tidecast-partial-00000000000000b5", "book.partial-AbCdEf",
+        "tidecast-partial-limits.csv", "tidecast-partial-limits-today.csv"})
     std::ofstream(scratch / name) << "some";
-  const Fd busy(::open((scratch / "tidecast-partial-busy").c_str(), O_WRONLY | O_CLOEXEC));
+  const Fd busy(::open((scratch / "tidecast-partial-00000000000000b5").c_str(), O_WRONLY | O_CLOEXEC));
   ASSERT_EQ(::flock(busy.get(), LOCK_EX), 0);
   const OutputFile output(scratch / "rows", false);
-  EXPECT_FALSE(std::filesystem::exists(scratch / "tidecast-partial-left"));
-  EXPECT_TRUE(std::filesystem::exists(scratch / "tidecast-partial-busy"));
+  EXPECT_FALSE(std::filesystem::exists(scratch / "tidecast-partial-0123456789abcdef"));
+  EXPECT_TRUE(std::filesystem::exists(scratch / "tidecast-partial-00000000000000b5"));
+  EXPECT_TRUE(std::filesystem::exists(scratch / "tidecast-partial-limits.csv"));
+  EXPECT_TRUE(std::filesystem::exists(scratch / "tidecast-partial-limits-today.csv"));
+  EXPECT_THROW(OutputFile(scratch / "tidecast-partial-0123456789abcdef", false), Error);
   EXPECT_TRUE(std::filesystem::exists(scratch / "book.partial-AbCdEf"));
 }
 
@@ -584,13 +589,26 @@ TEST(Marker, ItsDigestTellsRowsAndTheirOrderApart) {
   EXPECT_FALSE(Marker::decode("loading"));
 }
 
-TEST(Marker, ItNamesEachFinishedImportOnce) {
-  Marker marker{
-      .prefix = "lim:", .loaded = {5, 6}, .begun = Marker::Begun::plainly, .earlier = {{1, 2}, {5, 6}}};
-  EXPECT_EQ(Marker::decode(marker.encode()).value().finished(), marker.earlier);
+TEST(Marker, ItNamesEachInputWithHowItEnded) {
+  using enum EarlierInput::Kind;
+  Marker marker{.prefix = "lim:",
+                .loaded = {5, 6},
+                .begun = Marker::Begun::with_restart,
+                .earlier = {{{1, 2}}, {{3, 0xf1}, stopped, true}, {{4, 5}, first_rows}}};
+  const auto expect_own = [&](const EarlierInput& own) {
+    std::vector<EarlierInput> all = marker.earlier;
+    all.insert(all.begin(), own);
+    EXPECT_EQ(Marker::decode(marker.encode()).value().inputs(), all);
+  };
+  expect_own({{5, 6}, first_rows, true});
+  marker.input = {7, 8};
+  expect_own({{7, 8}, stopped, true});
   marker.done = true;
   marker.prefix.clear();
-  EXPECT_EQ(Marker::decode(marker.encode()).value().finished(), (std::vector<Tally>{{5, 6}, {1, 2}}));
+  marker.input = {};
+  expect_own({{5, 6}, finished, false});
+  marker.cluster.value = 1;
+  expect_own({{5, 6}, finished, true});
   EXPECT_FALSE(Marker::decode(marker.encode() + " later=1"));
 }
 
