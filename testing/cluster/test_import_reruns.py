@@ -182,10 +182,12 @@ def stop_part_way(lab, spawn, file):  # noqa: F811
     eventually(lambda: (value_of(lab, MARKER) or b"").startswith(b"loading"))
     process.kill()
     process.wait()
+    lab.converge(lab.client().call("PUT", "after", "its last write"))
 
 
 @pytest.mark.parametrize("flags", [(), ("--restart",)], ids=["resumed", "replaced"])
-def test_a_stopped_file_is_not_put_again_once_another_has_taken_its_place(lab, tmp_path, spawn, flags):  # noqa: F811
+def test_a_stopped_file_is_not_put_again_once_another_has_taken_its_place(lab, tmp_path, spawn,  # noqa: F811
+                                                                          flags):
     write_book(file := tmp_path / "book.csv", 300)
     (other := tmp_path / "other.csv").write_text(file.read_text().replace("v299", "w299"))
     stop_part_way(lab, spawn, file)

@@ -12,7 +12,7 @@ import pytest
 
 from cluster import STEADY
 from deployed import UNIT, Deployed, as_the_unit_runs_it
-from harness import NEEDS_ROOT, eventually, run, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, run, tidecast
 from resp_client import ReplyError
 
 pytestmark = NEEDS_ROOT
@@ -283,6 +283,35 @@ def test_a_lost_secret_is_not_made_anew(site, name):
     before = site.files()
     assert f"{name} is missing" in site.configure()
     assert site.files() == before
+
+
+def test_a_run_that_met_a_full_disk_is_completed_by_the_next(tmp_path):
+    (tmp_path / "hosts").write_text("".join(f"10.0.0.{host}:7400\n" for host in range(1, 7)))
+    (tmp_path / "disk").mkdir()
+    script = """for kib in $(seq 4 4 76); do
+                  mount -t tmpfs -o size=${kib}k small disk
+                  if "$@"; then exit 9; fi
+                  mount -o remount,size=4m disk
+                  "$@"
+                  cp -r disk/site $kib
+                  umount disk
+                done"""
+    run("unshare", "-m", "sh", "-ec", script, "sh", TIDECAST, "configure", "hosts", "--out", "disk/site",
+        "--memory", "1GB", "--interface", "lo", cwd=tmp_path)
+    for kib in range(4, 77, 4):
+        out = tmp_path / str(kib)
+        assert not [file for file in out.rglob("*") if file.suffix == ".new" or not file.stat().st_size]
+        assert "host-status" in (out / "passwords").read_text()
+        run("openssl", "verify", "-CAfile", out / "ca.pem", *out.glob("node-*/node.pem"))
+
+
+def test_a_file_that_is_no_certificate_is_not_kept_as_one(site):
+    certificate = site.out / "node-1/node.pem"
+    certificate.write_text(certificate.read_text()[:100])
+    assert "holds no certificate" in site.configure()
+    certificate.write_text("")
+    assert site.configure() == ""
+    run("openssl", "verify", "-CAfile", site.out / "ca.pem", certificate)
 
 
 def test_a_certificate_from_another_authority_is_kept(site):

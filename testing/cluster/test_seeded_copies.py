@@ -1,8 +1,11 @@
 """Warm copies that lack a part of the live site's log."""
 import json
 import os
+import re
 import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -75,6 +78,31 @@ def test_so_does_one_for_a_live_site_that_has_had_a_partner(uneven, tmp_path):
         west.data(voter).with_name("table").unlink(missing_ok=True)
     seed_past_a_rise(east, west, tmp_path)
     eventually(lambda: west.warns("Copying waits"))
+
+
+def test_an_unpaired_copy_learns_of_a_rise_that_no_voter_s_log_holds(start_sites):  # noqa: F811
+    live, warm, link = start_sites(strict=None, settings={**STEADY, "memory_ceiling": "64MiB",
+                                                          "storage.checkpoint_after": "8MiB"})
+    client = live.client()
+    for _ in range(200):  # So that a new voter takes a snapshot, and not the log.
+        last = client.call("PUT", "filler", os.urandom(100_000))
+        eventually(lambda: warm.info(0)["applied_seq"] >= last - 50)  # noqa: B023
+    eventually(lambda: warm.info(0)["applied_seq"] >= last)
+    link("cut")
+    for number in range(6):
+        config = Path(live.node(number)["config"])
+        config.write_text(re.sub(r"(?m)^memory = .*", "memory = '48MiB'", config.read_text()))
+        os.kill(live.node(number)["pid"], signal.SIGHUP)
+    rise = ("capacity", "48MiB", "--server", live.address(0))
+    eventually(lambda: tidecast(*rise, check=False).returncode == 0)
+    for voter in VOTERS:
+        live.run("wipe", voter)
+        live.run("start", voter, "--set", "memory=48MiB")
+        live.run("wait", "all")
+    after = eventually(lambda: live.client().call("PUT", "k", "after"))
+    link("heal")
+    eventually(lambda: warns(warm, "Copying waits") or warm.info(0)["applied_seq"] >= after, 60)
+    assert warm.info(0)["applied_seq"] < after
 
 
 def test_a_copy_that_fell_out_of_the_log_catches_up_by_itself(start_sites):  # noqa: F811

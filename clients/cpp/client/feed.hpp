@@ -68,6 +68,8 @@ class Feed {
   bool was_login_refused() const { return was_login_refused_; }
   // The node that has just answered next().
   const std::string& server() const { return link_.value().connection.server(); }
+  // When it turned to that node.
+  Instant linked_at() const { return link_.value().began; }
   // The highest that a node was in when the feed turned to it.
   Epoch epoch() const { return epoch_; }
 

@@ -54,38 +54,57 @@ void write_file(const fs::path& file, std::string_view text) {
   if (!(std::ofstream(file) << text << std::flush)) fail_errno("cannot write {}", file.string());
 }
 
+struct NewFile {
+  fs::path name;
+  std::string text;
+};
+
+// A later run takes whatever it finds for whole. So a failure leaves no part of a file, and a full disk
+// leaves all or none of those that belong together.
+void replace_files(const std::vector<NewFile>& files) {
+  const auto draft_of = [](const fs::path& file) { return fs::weakly_canonical(file) += ".new"; };
+  try {
+    for (const auto& [name, text] : files) write_file(draft_of(name), text);
+  } catch (const Error&) {
+    for (const NewFile& file : files) fs::remove(draft_of(file.name));
+    throw;
+  }
+  for (const NewFile& file : files) fs::rename(draft_of(file.name), fs::weakly_canonical(file.name));
+}
+
+void replace_file(const fs::path& file, std::string text) { replace_files({{file, std::move(text)}}); }
+
 std::string random_hex() {
   return fmt::format("{:02x}",
                      fmt::join(unpredictable<std::array<std::uint8_t, resp::kGeneratedPasswordBytes>>(), ""));
 }
 
-// Returns its line for the passwords file.
-std::string make_user(const fs::path& folder, std::string_view user, std::string_view role) {
+// Returns its line for the passwords file, and the file of its password.
+std::pair<std::string, NewFile> make_user(const fs::path& folder, std::string_view user,
+                                          std::string_view role) {
   const std::string password = random_hex();
-  write_file(folder / fmt::format("{}.password", user), password + "\n");
-  return fmt::format("{} {} {}", user, role, resp::hash_password(random_hex(), password));
-}
-
-// It is the only copy, so a failure must not leave a part of it.
-void replace_file(const fs::path& file, std::string_view text) {
-  const fs::path target = fs::weakly_canonical(file);
-  write_file(target.string() + ".new", text);
-  fs::rename(target.string() + ".new", target);
+  return {fmt::format("{} {} {}", user, role, resp::hash_password(random_hex(), password)),
+          {folder / fmt::format("{}.password", user), password + "\n"}};
 }
 
 void complete_passwords(const fs::path& folder) {
   const fs::path file = folder / "passwords";
   if (!fs::exists(file)) {
-    write_file(file, fmt::format("{}\n{}\n{}\n", make_user(folder, "ops", "admin"),
-                                 make_user(folder, "writer", "write"), make_user(folder, "reader", "read")));
+    const auto [ops, of_ops] = make_user(folder, "ops", "admin");
+    const auto [writer, of_writer] = make_user(folder, "writer", "write");
+    const auto [reader, of_reader] = make_user(folder, "reader", "read");
     fs::remove(folder / fmt::format("{}.password", kHostUser));
+    replace_files({of_ops, of_writer, of_reader, {file, fmt::format("{}\n{}\n{}\n", ops, writer, reader)}});
   }
   const resp::Passwords passwords(file);
   // With its password still here, a missing line is a revocation.
   if (!fs::exists(folder / fmt::format("{}.password", kHostUser)) &&
-      passwords.role_of(kHostUser) == resp::Role::none)
-    replace_file(file, fmt::format("{}{} read={}\n", resp::stamped(file),
-                                   make_user(folder, kHostUser, "read"), resp::StopLocks::kGrant));
+      passwords.role_of(kHostUser) == resp::Role::none) {
+    const auto [line, password] = make_user(folder, kHostUser, "read");
+    replace_files(
+        {password,
+         {file, fmt::format("{}{} read={}\n", resp::stamped(file), line, resp::StopLocks::kGrant)}});
+  }
   replace_file(file, resp::stamped(file));
 }
 
@@ -155,8 +174,7 @@ void make_missing_secrets(const fs::path& folder) {
   complete_passwords(folder);
   if (!fs::exists(folder / "ca.pem")) {
     const Certified authority = make_authority();
-    write_file(folder / "ca.key", authority.key);
-    write_file(folder / "ca.pem", authority.certificate);
+    replace_files({{folder / "ca.key", authority.key}, {folder / "ca.pem", authority.certificate}});
   }
   replace_file(folder / "replica.key", frame::Keyring::load(folder / "cluster.key", 0).for_replicas().text());
 }
@@ -305,7 +323,8 @@ void share_secrets(const fs::path& site, const fs::path& partner) {
     }
   }
   if (fs::exists(site / "ca.pem")) return;
-  for (const char* name : {"ca.key", "ca.pem"}) write_file(site / name, read_file(partner / name));
+  replace_files(
+      {{site / "ca.key", read_file(partner / "ca.key")}, {site / "ca.pem", read_file(partner / "ca.pem")}});
 }
 
 // Its ca.pem without what it took from its partner, or the two would hand an old authority back and forth.
@@ -328,7 +347,7 @@ void trust_partners_authorities(const fs::path& site, const fs::path& partner) {
     if (std::ranges::count(known, certificate) == 0) text.append(kPartnersMark).append(certificate);
   }
   replace_file(site / "ca.pem", text);
-  write_file(site / kPartnerAuthority, text);
+  replace_file(site / kPartnerAuthority, text);
 }
 
 // Only a person can tell which of two sets of users the clients have.
@@ -349,16 +368,19 @@ void introduce_partner(const fs::path& site, const fs::path& partner, const toml
     const bool is_made = fs::exists(partner / kPartnerPassword);
     const std::string password = is_made ? read_password(partner / kPartnerPassword) : random_hex();
     const fs::path file = site / "passwords";
-    if (resp::Passwords(file).check("partner", password) != resp::Role::partner) {
+    const NewFile own{site / kPartnerPassword, password + "\n"};
+    if (resp::Passwords(file).check("partner", password) == resp::Role::partner) {
+      replace_files({own});
+    } else {
       if (resp::Passwords(file).role_of("partner") != resp::Role::none)
         fail("{} already has a user named partner: rename or remove it", file.string());
-      replace_file(file, fmt::format("{}partner partner {}\n", read_file(file),
-                                     resp::hash_password(random_hex(), password)));
+      replace_files({{file, fmt::format("{}partner partner {}\n", read_file(file),
+                                        resp::hash_password(random_hex(), password))},
+                     own});
       replace_file(file, resp::stamped(file));
     }
-    write_file(site / kPartnerPassword, password + "\n");
   }
-  write_file(site / kPartnerSettings, (std::ostringstream() << settings << '\n').str());
+  replace_file(site / kPartnerSettings, (std::ostringstream() << settings << '\n').str());
 }
 
 fs::path source_of(std::string_view name, NodeId node) {
@@ -430,14 +452,17 @@ void write_node(const Host& host, const Options& options, const Common& common, 
   write_file(folder / "node.toml.new", with_checksum(settings_of(host, options, common)));
   config::load(folder / "node.toml.new", CPU_SETSIZE);
   fs::rename(folder / "node.toml.new", folder / "node.toml");
-  if (fs::exists(folder / "node.pem") && !is_own(read_file(folder / "node.pem"), authority, kSubject)) {
+  const std::string found = fs::exists(folder / "node.pem") ? read_file(folder / "node.pem") : "";
+  if (!found.empty() && !is_own(found, authority, kSubject)) {
+    if (certificates_in(found).empty())
+      fail("{} holds no certificate in PEM: mend it, or delete it and this command makes one",
+           (folder / "node.pem").string());
     say("{} is not from this command, so it is kept and not renewed.\n", (folder / "node.pem").string());
     return;
   }
   const std::string names = "IP:" + host.ip() + (host.name == host.ip() ? "" : ",DNS:" + host.name);
   const Certified own = certify(authority, kSubject + std::to_string(host.node), names);
-  write_file(folder / "node.key", own.key);
-  write_file(folder / "node.pem", own.certificate);
+  replace_files({{folder / "node.key", own.key}, {folder / "node.pem", own.certificate}});
 }
 
 std::string shell_word(const std::string& text) {
@@ -488,8 +513,8 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   const Certified authority{read_file(folder / "ca.pem"), read_file(folder / "ca.key")};
   require_no_inherited_certificate(hosts, folder, authority);
   for (const Host& host : hosts) write_node(host, options, common, authority);
-  write_file(folder / "ops.env", environment(hosts, "ops", folder));
-  write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
+  replace_file(folder / "ops.env", environment(hosts, "ops", folder));
+  replace_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
   tell_of_prefix(common.of_all);
   tell_of_holds(common.of_all);
   if (has_partner) tell_of_other_users(folder, options.partner);

@@ -91,9 +91,10 @@ bool SiteLink::copy(Instant now, replication::Peer& peer, const std::optional<Cu
   // Until its first pairing the live site logs no site record for a rise, so a seed may have passed one.
   // After that, the seed's own site tells of it.
   const bool may_lack_rise = !peer.log().end().site.partner;
+  copier_.set_asks_capacity(may_lack_rise);
   const bool has_new_format = std::exchange(format_, peer.format()) != peer.format();
   if (std::exchange(copying_, reign) != reign || has_new_format)
-    copier_.restart(reign ? cursor : std::nullopt, may_lack_rise, format_);
+    copier_.restart(reign ? cursor : std::nullopt, format_);
   const Bytes records = copier_.fetched();
   if (records.empty()) return false;
   if (site::Liaison* const liaison = peer.site())

@@ -57,8 +57,8 @@ Copier::Copier(const config::Config& config, Doorbell& news)
       thread_(start_thread("site-copier", settings_.cores.empty() ? config.background_cores : settings_.cores,
                            [this](const std::stop_token& stop) { work(stop); })) {}
 
-void Copier::restart(std::optional<Cursor> cursor, bool asks_capacity, Format format) {
-  job_.set(std::make_shared<const Job>(Job{jobs_ + 1, cursor, asks_capacity, format}));
+void Copier::restart(std::optional<Cursor> cursor, Format format) {
+  job_.set(std::make_shared<const Job>(Job{jobs_ + 1, cursor, format}));
   ++jobs_;
   bell_.ring();
 }
@@ -92,7 +92,7 @@ void Copier::work(const std::stop_token& stop) {
 void Copier::fetch(Job& job, const std::stop_token& stop) {
   const client::Access access = access_of(settings_);
   client::Cluster cluster(settings_.partner, access, kConnectTimeout);
-  if (job.asks_capacity) capacity_ = ask_capacity(cluster, settings_.partner, stop);
+  if (asks_capacity_) capacity_ = ask_capacity(cluster, settings_.partner, stop);
   client::Feed feed(cluster, to_string(job.cursor.value()),
                     {.raw = true,
                      .in_flight = kInFlight,
@@ -100,6 +100,7 @@ void Copier::fetch(Job& job, const std::stop_token& stop) {
                      .finds_voters = false,
                      .format = job.format,
                      .time = job.time});
+  std::optional<Instant> asked_link;
   for (Instant served = Clock::now(); is_wanted(job, stop);) {
     const std::optional<Bytes> records = feed.next(Clock::now() + kTurn);
     if (!records) {
@@ -109,6 +110,9 @@ void Copier::fetch(Job& job, const std::stop_token& stop) {
     }
     complain({});
     if (!records->empty()) {
+      // A voter that has loaded a snapshot may lack the record of a rise, and still have every write.
+      if (asks_capacity_ && std::exchange(asked_link, feed.linked_at()) != feed.linked_at())
+        capacity_ = std::max(capacity(), cluster.connect(feed.server()).info().number("memory_capacity"));
       while (pieces_.is_full() && is_wanted(job, stop)) rest(kWhileFull, job, stop);
       if (!pieces_.try_push({job.number, {records->begin(), records->end()}})) return;
       news_.ring();

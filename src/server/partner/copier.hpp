@@ -17,14 +17,15 @@ class Copier {
   // It rings `news` when it has records.
   Copier(const config::Config& config, Doorbell& news);
 
-  // These three are for the node's thread.
+  // These are for the node's thread.
 
   // Drops all that it has fetched, and starts again after `cursor`, if there is one. It takes no record of
   // a later `format`.
-  void restart(std::optional<Cursor> cursor, bool asks_capacity = false, Format format = 0);
-  // The other site's, from before the first of the fetched records, if it was asked for.
+  void restart(std::optional<Cursor> cursor, Format format = 0);
+  void set_asks_capacity(bool asks) { asks_capacity_ = asks; }
+  // The other site's, while it is asked for. It covers any rise whose record the fetched ones lack.
   std::uint64_t capacity() const { return capacity_; }
-  // Whole records, in order. Valid until the next call of any of the three.
+  // Whole records, in order. Valid until the next call of any of these.
   Bytes fetched();
   void consume(std::size_t bytes) { consumed_ += bytes; }
 
@@ -39,7 +40,6 @@ class Copier {
   struct Job {
     std::uint64_t number = 0;
     std::optional<Cursor> cursor;
-    bool asks_capacity = false;
     Format format = 0;
     client::CursorTime time{};
   };
@@ -64,6 +64,7 @@ class Copier {
   std::size_t consumed_ = 0;  // Of the first piece.
   Complaint complaint_;
   Instant complained_;
+  std::atomic<bool> asks_capacity_{false};
   std::atomic<std::uint64_t> capacity_{0};
   std::atomic<bool> is_stranded_{false};
   std::atomic<std::uint64_t> bytes_fetched_{0};
