@@ -53,7 +53,7 @@ std::vector<EarlierInput> RowSource::among(std::vector<EarlierInput> inputs) {
   const auto rows_to_read = [](const EarlierInput& input) {
     return input.kind == EarlierInput::Kind::first_rows ? input.tally.rows : UINT64_MAX;
   };
-  std::ranges::stable_sort(inputs, {}, rows_to_read);
+  std::ranges::sort(inputs, {}, rows_to_read);
   std::optional<RowReader> ahead;
   Tally of_file;
   const auto first = [&](std::uint64_t rows) {
