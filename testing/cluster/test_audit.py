@@ -195,6 +195,8 @@ def test_a_limited_reader_is_shown_only_the_layouts_of_its_keys(lab, files, conn
     assert entry.count(b"\n") == 1 + len(own) and b"rival" not in entry
     assert branch.execute_command("READ", *[key] * 200)[1:] == [entry] * 200  # A large read.
     assert branch.execute_command("READRANGE", key, 20, 99, key, 0, 8)[1:] == [entry[20:119], entry[:8]]
+    written = branch.execute_command("READRANGE", key, 2**32 - 1, 8)[1]
+    assert len(written) == 8 and written == desk.execute_command("READRANGE", key, 2**32 - 1, 8)[1]
     writes = branch.execute_command("CHANGES", cursor, "PREFIX", "acct:7:", "IMPORTS")[2]
     shown = [change[2] for *_, changes in writes for change in changes if change[1] == key.encode()]
     assert shown[-1] == entry and not any(b"rival" in each for each in shown)

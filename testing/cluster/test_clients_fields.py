@@ -1,4 +1,7 @@
 """Named fields in C, Java and Python."""
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from callers import unless_refused
@@ -70,6 +73,30 @@ def test_python(lab):
     client.write(Write().remove(KEY))
     assert [[change.data for change in changes.next(60).changes] for _ in range(4)] == [
         [OPENED], [{"used": 60}, {"state": "halted"}], [{"tag": (1, b"B")}], [{}]]
+
+
+def test_keys_with_no_layout_are_found_while_others_write(lab):
+    """K2112. The page outlasts the reads that ask whether it had a layout."""
+    writer, has_ended = lab.client(), threading.Event()
+    writer.declare("other:? INT")
+    members = {b"a:7:%d" % number: b"raw %d" % number for number in range(50)}
+    last = writer.call("WRITE", *(word for member in members.items() for word in ("PUT", *member)))
+
+    def write():
+        while not has_ended.is_set():
+            writer.pipeline([("PUTINT", "other:1", 1)] * 100)
+
+    table = lab.node(5)["table"]
+    with ThreadPoolExecutor(1) as pool:
+        writes = pool.submit(write)
+        try:
+            for source in (connect(lab.address(5)), Reader(table, patience=30),
+                           Reader(table, servers=[lab.address(1)], fallback_timeout=30)):
+                for _ in range(200):
+                    assert source.find_records("a:?:*", "7", after=last).members == members
+        finally:
+            has_ended.set()
+    writes.result()
 
 
 def test_python_sees_a_field_that_is_added_and_takes_none_of_another_type(lab):

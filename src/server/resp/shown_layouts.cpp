@@ -1,6 +1,7 @@
 #include "resp/shown_layouts.hpp"
 
 #include "base/feed_format.hpp"
+#include "layouts/written_range.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -62,7 +63,7 @@ Bytes shown_writes(const Scope& scope, Bytes packed, Buffer& room) {
 std::optional<std::size_t> ShownEntry::ask_for_version(std::span<Range> ranges) {
   std::optional<std::size_t> found;
   for (std::size_t at = 0; at < ranges.size(); ++at) {
-    if (ranges[at].key != layouts::kLayoutsKey) continue;
+    if (ranges[at].key != layouts::kLayoutsKey || layouts::is_written_range(ranges[at])) continue;
     ranges[at] = layouts::kVersionRange;
     found = at;
   }
@@ -72,7 +73,8 @@ std::optional<std::size_t> ShownEntry::ask_for_version(std::span<Range> ranges) 
 void ShownEntry::put_in(Reading& reading, Reader::Ranges ranges, std::size_t most, Values& room) const {
   room.assign(reading.values.begin(), reading.values.end());
   for (std::size_t at = 0; at < ranges.size(); ++at) {
-    if (ranges[at].key != layouts::kLayoutsKey || !room[at]) continue;
+    if (ranges[at].key != layouts::kLayoutsKey || layouts::is_written_range(ranges[at]) || !room[at])
+      continue;
     room[at] = std::string_view(entry).substr(std::min<std::size_t>(ranges[at].offset, entry.size()),
                                               std::min<std::size_t>(ranges[at].size, most));
   }

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "layouts/written_range.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::layouts {
@@ -21,6 +22,41 @@ bool lie_between(std::span<const Reading> readings, const Reading& first, const 
                      each.sequence.value <= last.sequence.value);
   });
 }
+
+// A client refuses only once for a number that it carries and has lost, so no later try may hide that.
+class Losses {
+ public:
+  // `readings` are of `count` queries, and of the batch's ends if it has them. An end passes no number, so
+  // its refusal holds for every query.
+  [[gnu::cold]] void note(std::span<const Reading> readings, std::size_t count) {
+    const std::size_t ends = (readings.size() - count) / 2;
+    for (std::size_t at = 0; at < readings.size(); ++at) {
+      const Reading& each = readings[at];
+      if (each.refusal != Refusal::discarded && each.reason != "too_old") continue;
+      const Reading loss{.refusal = each.refusal,
+                         .reason = each.refusal == Refusal::discarded ? "discarded" : "too_old"};
+      by_query_.resize(count);
+      if (at - ends < count) {
+        by_query_[at - ends] = loss;
+      } else {
+        std::ranges::fill(by_query_, loss);
+      }
+    }
+  }
+
+  // The last try's readings, with the noted refusals in their places.
+  [[gnu::always_inline]] std::span<const Reading> put_in(std::span<const Reading> readings,
+                                                         std::vector<Reading>& room) {
+    if (by_query_.empty()) [[likely]]
+      return readings;
+    for (std::size_t at = 0; at < readings.size(); ++at)
+      if (by_query_[at]) by_query_[at] = readings[at];
+    return room = by_query_;
+  }
+
+ private:
+  std::vector<Reading> by_query_;
+};
 
 // A field with no size is read from one byte earlier, to tell an empty one from one that the record lacks.
 Range range_of(std::string_view key, const Field& field) {
@@ -162,6 +198,7 @@ std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& 
   for (const FieldQuery& query : queries) fields += query.fields.size();
   Query* const asked = room_for(queries_, count + 2) + 1;
   const char** const objections = room_for(objections_, count);
+  Losses losses;
   for (bool has_ends = count >= kLeastForEnds && count + 2 <= kMostBatchQueries;; has_ends = false) {
     Cursor next{room_for(ranges_, fields + count), room_for(places_, fields)};
     for (std::size_t at = 0; at < count; ++at) {
@@ -176,18 +213,20 @@ std::span<const Reading> FieldReader::read_exactly(std::span<const FieldQuery>& 
     const Reading* newer = nullptr;
     if (has_ends) {
       const auto own = readings.subspan(1, queries.size());
+      if (!readings.front() || !readings.back()) losses.note(readings, count);
       const bool ends_agree = !is_outdated_by(readings.front()) && !is_outdated_by(readings.back());
       if (ends_agree && lie_between(own, readings.front(), readings.back())) [[likely]]
-        return own;
+        return losses.put_in(own, refusals_);
     } else {
       for (const Reading& reading : readings) newer = is_outdated_by(reading) ? &reading : newer;
       if (!newer) [[likely]]
-        return readings;
+        return losses.put_in(readings, refusals_);
     }
+    losses.note(readings, count);
     if (!std::exchange(is_kept, true)) queries = keep(queries);
     if (const Reading loaded = newer ? load(newer->sequence, read) : Reading(); !loaded) {
       refusals_.assign(queries.size(), loaded);
-      return refusals_;
+      return losses.put_in(refusals_, refusals_);
     }
   }
 }
@@ -279,7 +318,8 @@ RecordPage FieldReader::find_records(const Search& search, const Find& find, con
   Search kept{{kept_words_.data(), search.pattern.size()}, kept_parts_, kept_cursor_, search.after};
 
   // Later layouts know nothing of one that was dropped. So a page with a key that they do not name is taken
-  // again, until the layouts are the same before it and after it.
+  // again, unless their entry has not been written since. A node of release 0.9.0 does not tell that, so
+  // there the layouts must be the same before the page and after it.
   for (std::optional<Version> before;; before = version_) {
     const GroupPage page = find(kept);
     if (!page) return {page};
@@ -289,9 +329,15 @@ RecordPage FieldReader::find_records(const Search& search, const Find& find, con
     for (std::size_t at = 0; at < page.keys.size(); ++at)
       records_.emplace_back(active_at(*layouts_, page.keys[at], page.sequence.value), page.values[at]);
     if (std::ranges::all_of(records_, &Record::has_layout) || later.sequence.value == page.sequence.value ||
-        version_ == before.value_or(Version::none))
+        version_ == Version::none)
       return {page, records_};
     kept.after = later.sequence;
+    const Query query{{&kWrittenRange, 1}, kept.after};
+    const Reading last = read({&query, 1}).front();
+    if (!last) return {{last, {}, kept_cursor_}};
+    Bytes bytes = to_bytes(last.values.front().value_or(""));
+    const std::optional written = tidecast::take<std::uint64_t>(bytes);
+    if (written ? *written <= page.sequence.value : version_ == before) return {page, records_};
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "layouts/written_range.hpp"
 
 namespace tidecast::layouts {
 namespace {
@@ -37,7 +38,9 @@ class FieldReaderTest : public testing::Test {
         const auto found = keys.find(std::string(key));
         if (!sizes.emplace_back(found == keys.end() ? std::nullopt : std::optional<std::size_t>(0))) continue;
         const std::string part =
-            found->second.substr(std::min<std::size_t>(offset, found->second.size()), size);
+            written && is_written_range({key, offset, size})
+                ? int64(*written)
+                : found->second.substr(std::min<std::size_t>(offset, found->second.size()), size);
         sizes.back() = part.size();
         next += part;
       }
@@ -61,6 +64,7 @@ class FieldReaderTest : public testing::Test {
 
   std::map<std::string, std::string> keys;
   std::uint64_t number = 9;
+  std::optional<std::int64_t> written;  // Without it, this is a node of release 0.9.0.
   bool is_stale = false;
   int reads = 0;
   std::function<void(int)> before_read;
@@ -251,6 +255,59 @@ TEST_F(FieldReaderTest, NoPageLosesItsFieldsToALaterDrop) {
   const RecordPage page = reader.find_records({.parts = {&parts, 1}}, find, read);
   EXPECT_EQ(page.sequence, 9);
   EXPECT_EQ(page.values[0], raw);
+}
+
+TEST_F(FieldReaderTest, NoPageLosesItsFieldsToALayoutThatCameAndWent) {
+  keys[std::string(kLayoutsKey)] = Layouts().without("a:?").entry();
+  const std::string_view key = "a:1";
+  const std::optional<std::string_view> typed = "10000000", raw = "raw";
+  int pages = 0;
+  const auto find = [&](const FieldReader::Search&) {
+    const std::uint64_t at = number + 3;
+    number += 6;
+    const bool had_layout = ++pages <= 3;
+    if (had_layout) written = number;
+    return GroupPage{{.sequence = at, .values = {had_layout ? &typed : &raw, 1}}, {&key, 1}};
+  };
+  EXPECT_EQ(reader.find_records({}, find, read).values[0], raw);
+  EXPECT_EQ(pages, 4);
+}
+
+// A client refuses only the first try, from the place at which the power was cut.
+TEST_F(FieldReaderTest, NoSecondTryHidesThatANumberWasDiscarded) {
+  keys["n:1"] = int64(1);
+  const std::vector<tidecast::Field> one{{"n:1"}};
+  for (const std::size_t count : {2, 8}) {
+    for (std::size_t cut = 1; cut < (count == 2 ? 2 : count + 2); ++cut) {
+      declare(active({"n:?", "INT"}, ++number));
+      if (count > 2) fields(one);  // A smaller batch tries again only for new layouts.
+      reads = 0;
+      const std::vector<FieldQuery> queries(count, {one});
+      const auto answers = reader.read_fields(queries, [&](std::span<const Query> asked) {
+        const auto all = answer(asked);
+        if (reads == 1)
+          std::fill(readings.begin() + cut, readings.end(), Reading{.refusal = Refusal::discarded});
+        return all;
+      });
+      EXPECT_EQ(answers.back().refusal, Refusal::discarded) << count << " " << cut;
+      EXPECT_TRUE(reader.read_fields(queries, read).back());
+    }
+  }
+}
+
+TEST_F(FieldReaderTest, AQueryWithADiscardedNumberCostsTheOthersNothing) {
+  declare(active({"n:?", "INT"}));
+  keys["n:1"] = int64(1);
+  const std::vector<tidecast::Field> one{{"n:1"}};
+  const std::vector<FieldQuery> queries{{one}, {one, 3}, {one}, {one}};
+  const auto answers = reader.read_fields(queries, [&](std::span<const Query> asked) {
+    const auto all = answer(asked);
+    for (std::size_t at = 0; at < asked.size(); ++at)
+      if (asked[at].after == 3) readings[at] = {.refusal = Refusal::discarded};
+    return all;
+  });
+  EXPECT_EQ(answers[1].refusal, Refusal::discarded);
+  for (const std::size_t at : {0, 2, 3}) EXPECT_EQ(answers[at].fields[0].integer(), 1);
 }
 
 TEST(Record, APatchSetsTheFieldsThatItCovers) {
