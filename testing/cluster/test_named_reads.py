@@ -1,4 +1,5 @@
 """Names, integers and text on the way out: to plain connections, stock clients and the C++ library."""
+import json
 import os
 import threading
 from itertools import product
@@ -9,7 +10,7 @@ import redis
 from harness import eventually, run
 from resp_client import ReplyError, int64
 from test_clients import cpp, node_folder  # noqa: F401 (fixtures)
-from test_commands import refusal
+from test_commands import refusal, run_tool
 
 ACCOUNT = "account:? limit INT exposure INT state TEXT 8 notes BYTES 100"
 NOTES = b"n" * 100
@@ -259,6 +260,33 @@ def test_javascript_rounds_no_integer(lab, writer, node_folder):  # noqa: F811
     for client in product(["ioredis", "redis", "redis-5"], [2, 3]):
         result = run("node", node_folder / "edges.js", *client, lab.node(5)["port"], cursor, last, *numbers)
         assert (result.stdout, result.stderr) == ("ok\n", ""), client
+
+
+def test_redis_cli_prints_the_largest_integer(lab, writer):
+    """K2197."""
+    last = writer.call(*put_account(limit=MOST, exposure=-MOST))
+    script = b"PATIENCE 30000000\nREADAFTER %d account:7\n" % last
+    printed = run_tool("redis-cli", lab, 5, "--json", stdin=script)
+    record = json.loads(printed.splitlines()[-1])[1]
+    assert (record["limit"], record["exposure"]) == (str(MOST), str(-MOST))
+
+
+def test_a_pattern_that_is_not_text_is_listed_as_byte_values(writer, plain):
+    """K2431."""
+    plain.call("READAFTER", writer.call("LAYOUT", b"caf\xe9:?", "INT"), "limit:7")
+    assert [line for line, *_ in plain.call("LAYOUTS")[2:]] == [b"limit:? INT", [*b"caf\xe9:? INT"]]
+    assert writer.call("LAYOUTS")[-1][0] == b"caf\xe9:? INT"
+
+
+def test_every_node_tells_when_the_layouts_were_last_written(lab, writer):
+    """K2112. That number rises even if their version returns."""
+    ranges = "tidecast:layouts", 0, 8, "tidecast:layouts", 2**32 - 1, 8
+    version = writer.call("READRANGE", *ranges)[1]
+    writer.declare("brief:? INT")
+    dropped = writer.call("LAYOUTAFTER", 0, "DROP", "brief:?")
+    last = writer.call("PUTINT", "limit:7", 1)
+    for client in writer, lab.client(5, patience=30):
+        assert client.call("READRANGEAFTER", last, *ranges)[1:] == [version, int64(dropped)]
 
 
 def test_the_cpp_library_names_fields_everywhere(start_lab, cpp, tmp_path):  # noqa: F811

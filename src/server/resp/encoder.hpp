@@ -16,8 +16,6 @@ class Encoder {
   // `text` starts with its code.
   void error(std::string_view text) { line('-', text); }
   void integer(std::integral auto number) { header(':', number); }
-  // RESP2 has no such type, so there it is a string of digits.
-  void big_number(std::int64_t number) { resp3_ ? header('(', number) : bulk(std::to_string(number)); }
   void array(std::size_t elements) { header('*', elements); }
   void map(std::size_t pairs) { resp3_ ? header('%', pairs) : array(2 * pairs); }
   void encoded(std::string_view bytes) { queue_.append(bytes); }

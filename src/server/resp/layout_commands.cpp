@@ -1,5 +1,6 @@
 // LAYOUT, LAYOUTAFTER and LAYOUTS.
 #include <fmt/ranges.h>
+#include <simdjson.h>
 
 #include <thread>
 
@@ -190,7 +191,10 @@ Wait Session::list_layouts(Words /*words*/) {
   const layouts::Layouts& stored = *context_.layouts.take(reading.values[0]);
   const std::optional own = hides_layouts(scope_) ? std::optional(shown_to(scope_, stored)) : std::nullopt;
   const layouts::Layouts& all = own ? *own : stored;
-  if (!writer_.connection->has_memory_for_reply(all.entry().size() +
+  // As in the feed, a plain connection gets what is not UTF-8 as the values of its bytes.
+  const auto is_safe = [&](std::string_view words) { return is_raw() || simdjson::validate_utf8(words); };
+  const std::size_t per_byte = is_safe(all.entry()) ? 1 : Encoder::kMostPerByteValue;
+  if (!writer_.connection->has_memory_for_reply(per_byte * all.entry().size() +
                                                 (2 + 4 * all.all().size()) * Encoder::kMostFraming))
     return Wait::memory;
 
@@ -199,7 +203,8 @@ Wait Session::list_layouts(Words /*words*/) {
   out.integer(reading.sequence.value);
   for (const layouts::Layout& each : all.all()) {
     out.array(3);
-    out.bulk(fmt::to_string(fmt::join(each.words(), " ")));
+    const std::string words = fmt::to_string(fmt::join(each.words(), " "));
+    is_safe(words) ? out.bulk(words) : out.byte_values(words);
     out.bulk(each.is_active ? "active" : "pending");
     out.integer(each.required);
   }

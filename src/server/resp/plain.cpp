@@ -45,7 +45,6 @@ struct Measure {
   void array(std::size_t /*elements*/) { size += Encoder::kMostFraming; }
   void map(std::size_t /*pairs*/) { size += Encoder::kMostFraming; }
   void integer(std::int64_t /*number*/) { size += Encoder::kMostFraming; }
-  void big_number(std::int64_t /*number*/) { size += 2 * Encoder::kMostFraming; }
   void nil() { size += Encoder::kMostFraming; }
   void bulk(std::string_view bytes) { size += Encoder::kMostFraming + bytes.size(); }
   void byte_values(std::string_view bytes) {
@@ -55,8 +54,10 @@ struct Measure {
   std::size_t size = 0;
 };
 
+// Not as a big number of RESP3, which redis-cli cannot print.
 void put_integer(std::int64_t number, auto& out) {
-  std::clamp(number, -kMostExact, kMostExact) == number ? out.integer(number) : out.big_number(number);
+  std::clamp(number, -kMostExact, kMostExact) == number ? out.integer(number)
+                                                        : out.bulk(std::to_string(number));
 }
 
 void put_string(std::string_view bytes, bool is_safe, auto& out) {
