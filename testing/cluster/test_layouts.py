@@ -3,6 +3,7 @@ import struct
 
 import pytest
 
+from harness import open_bug
 from resp_client import ReplyError, as_part, int64
 from test_commands import refusal
 
@@ -210,6 +211,19 @@ def test_a_write_may_have_every_clause_whatever_their_words(client):
     client.declare(" INT ".join(["wide:? " + names[0], *names[1:]]) + " INT")
     wide = ["PUTFIELDS", "wide:1", 256, *(word for name in names for word in (name, 0))]
     assert "1179648 bytes" in refusal(client, "WRITE", *wide * 100)
+
+
+def test_the_names_of_fields_do_not_count_towards_a_write(client):
+    names = [f"gross_exposure_limit_{field:02}" for field in range(40)]
+    client.declare("wide:? " + " ".join(f"{name} INT" for name in names))
+    pairs = [word for name in names for word in (name, 1_000_000)]
+    clauses = [word for key in range(900) for word in ("PUTFIELDS", f"wide:{key}", 40, *pairs)]
+    try:
+        reply = client.call("WRITE", *clauses)
+    except ReplyError as error:
+        assert "1179648 bytes" in str(reply := error)
+    with open_bug("K2191"):
+        assert isinstance(reply, int)
 
 
 def test_if_counts_a_patch_of_scattered_fields_as_one(client):

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "base/test_open_bug.hpp"
 #include "base/types.hpp"
 #include "layouts/record.hpp"
 #include "layouts/test_layouts.hpp"
@@ -179,6 +180,30 @@ TEST(Declaration, AFullListCanShrink) {
     for (; declares(last + field(fields, size)); ++fields) last += field(fields, size);
   EXPECT_THAT(Command(last + " z INT y INT").finish(book), HasSubstr("262144 bytes at most"));
   EXPECT_TRUE(declares("DROP wide0:?") && declares("DROP a:?"));
+}
+
+TEST(Declaration, AListThatAnEarlierReleaseFilledCanShrink) {
+  // Release 0.9.0 held only the entry itself to the limit.
+  Layouts full;
+  const auto takes = [&](const std::string& line) {
+    try {
+      full = full.with(layouts::test::layout(line, true));
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  std::string wide, last = "a:? first INT";
+  for (std::size_t number = 0; number < 250; ++number) wide += fmt::format(" f{:x<60} INT", number);
+  for (int count = 0; takes(fmt::format("wide{}:?{}", count, wide));) ++count;
+  std::size_t fields = 1;
+  for (const std::size_t size : {63, 15, 3}) {
+    const auto next = [&] { return fmt::format("{} f{:x<{}} INT", last, fields, size); };
+    for (; takes(next()); ++fields) last = next();
+  }
+  ASSERT_GT(full.entry().size(), kMaxValueBytes - 17);
+  Book book{.layouts = std::make_shared<const Layouts>(full)};
+  expect_open_bug("K2185", [&] { EXPECT_EQ(Command("DROP wide0:?").finish(book), "OK"); });
 }
 
 TEST(Declaration, DoesNotFinishADropThatHasMetALateKey) {
