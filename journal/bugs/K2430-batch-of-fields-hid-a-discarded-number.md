@@ -4,7 +4,7 @@ Status: fixed.
 
 ## Found by
 
-A model that read the code. It was staged only in a unit test, with a source that answers as a client does, and not on a real cluster.
+A model that read the code. It was staged with a real client and a scripted node, and not on a real cluster.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ A query keeps a refusal as `discarded` or `too_old` through later tries. If a hi
 
 ## Test
 
-`NoSecondTryHidesThatANumberWasDiscarded` in `field_reader_test.cpp` cuts a batch at every place. `AQueryWithADiscardedNumberCostsTheOthersNothing` holds the refusal to its own query.
+`RemoteBatch.ABatchOfFieldsTellsOfACutInItsMiddle` fails without the fix. `NoSecondTryHidesThatANumberWasDiscarded` in `field_reader_test.cpp` cuts a batch at every place. `AQueryWithADiscardedNumberCostsTheOthersNothing` holds the refusal to its own query.
 
 ## Cost
 

@@ -5,6 +5,7 @@
 
 #include "client/read_rounds.hpp"
 #include "client/test_node.hpp"
+#include "layouts/layouts.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -76,6 +77,33 @@ TEST(RemoteBatch, ADiscardedNumberIsKeptUntilAReadingHasToldOfIt) {
   EXPECT_THAT(Batch({{"a", 999}}).from(client), ElementsAre("behind"));
   EXPECT_THAT(Batch({{"a", 0}, {"b", 0}}).from(client), ElementsAre("discarded", "discarded"));
   EXPECT_THAT(Batch({{"a", 0}, {"b", 0}}).from(client), ElementsAre("90 A", "90 B"));
+}
+
+TEST(RemoteBatch, ABatchOfFieldsTellsOfACutInItsMiddle) {
+  layouts::Layout layout(std::vector<std::string_view>{"n:?", "INT"});
+  layout.is_active = true;
+  const std::string entry = layouts::Layouts().with(layout).entry();
+  std::atomic<int> commands_to_cut = INT_MAX;
+  ScriptedNode node({});
+  node.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "READRANGEAFTER") return std::nullopt;
+    const bool is_cut = --commands_to_cut < 0;
+    if (is_cut && command.items[1] == "12") return "-ERR DISCARDED";
+    std::string reply = fmt::format("*{}\r\n:{}", 1 + (command.items.size() - 2) / 3, is_cut ? 90 : 12);
+    for (std::size_t at = 2; at + 2 < command.items.size(); at += 3) {
+      const std::string whole = command.items[at] == layouts::kLayoutsKey ? entry : std::string(8, '\0');
+      const std::string value = whole.substr(0, command.items[at + 2] == "8" ? 8 : whole.size());
+      reply += fmt::format("\r\n${}\r\n{}", value.size(), value);
+    }
+    return reply;
+  });
+  Client client(options({node.server()}));
+  const Field field{"n:1"};
+  const std::vector<FieldQuery> queries(40, {{&field, 1}});  // They take two commands.
+  ASSERT_TRUE(client.read_fields_batch(queries).back());
+  commands_to_cut = 1;
+  EXPECT_EQ(client.read_fields_batch(queries).back().refusal, Refusal::discarded);
+  EXPECT_EQ(client.read_fields_batch(queries).back().sequence, 90);
 }
 
 TEST(RemoteBatch, OneKeysRefusalIsNotItsNeighbours) {
