@@ -1,7 +1,11 @@
+#include <fcntl.h>
+
 #include <csignal>
+#include <cstring>
 #include <latch>
 #include <thread>
 
+#include "base/fd.hpp"
 #include "groups/test_book.hpp"
 
 namespace tidecast::groups {
@@ -10,6 +14,16 @@ namespace {
 using table::Viewer;
 
 std::unique_ptr<Groups> by_account() { return make_groups(8 << 20, {kByAccount}); }
+
+// How long the calling thread has been ready to run, but had no core. Its own sleeps and spins are not in
+// that. It allocates nothing, since a stopped thread may hold the allocator's lock.
+Duration time_without_a_core() {
+  const Fd file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 80> text{};
+  EXPECT_GT(::read(file.get(), text.data(), text.size() - 1), 0);
+  const char* const second = std::strchr(text.data(), ' ');
+  return Duration(second ? std::strtoll(second, nullptr, 10) : 0);
+}
 
 class GroupsInArrears : public table::TableFileTest {
  protected:
@@ -58,14 +72,16 @@ TEST_P(StalledWriter, HoldsUpNoTurnAtTheArrears) {
     }
   });
   std::atomic<bool> wants_turns = false;
-  Duration took{};  // The last turns, without the wait for their thread to wake.
+  Duration took{};  // The last turns, without their thread's waits for a core.
   std::jthread node([&](const std::stop_token& stop) {
     running.count_down();
     for (; !stop.stop_requested(); usleep(20)) {
       if (!wants_turns) continue;
+      const Duration waited = time_without_a_core();
       const Instant began = Clock::now();
       for (int turn = 0; turn < 4; ++turn) book->table.give_annex_a_turn(now += 1s);
       took = Clock::now() - began;
+      took -= time_without_a_core() - waited;
       wants_turns = false;
     }
   });
