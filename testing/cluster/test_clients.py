@@ -304,7 +304,9 @@ def node_folder(tmp_path_factory):
     if not shutil.which("npm") or int(run("node", "-p", "parseInt(process.versions.node)").stdout) < 20:
         pytest.skip("these clients need npm and Node.js 20, which is newer than Debian 12's")
     folder = shutil.copytree(ROOT / "testing/cluster/clients", tmp_path_factory.mktemp("node") / "clients")
-    run("npm", "ci", "--ignore-scripts", "--no-audit", cwd=folder)
+    # Workers take turns, so at most the first needs a registry. The lock's hashes vouch for npm's cache.
+    run("flock", __file__, "npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit",
+        "--no-update-notifier", cwd=folder)
     return folder
 
 
