@@ -206,3 +206,30 @@ And by reading, a client passes over a scripted node that takes 50 ms to answer,
 A node checks that sum against the same bytes, so it came to no harm, but two equal drafts could have different sums. That byte is now zero.
 
 Eight labs now run at once, where eleven did. They end at about the same time as the work without timers beside them.
+
+## Stalls staged on purpose, before 0.10.0
+
+A model's review of 0.9.0 named tests that a stall might fail. Each was run with its primary, or its benchmark, stopped by `SIGSTOP` for 0.3 to 1.6 s, just after the lab came up, at a write, or every second. These failed, and now pass under the same stalls:
+
+| Test | How it failed | Change |
+|---|---|---|
+| A wrong folder changes nothing | The epoch had risen. | While the epoch must last, only the node with that folder has the election of 150 ms. All have it at the cold start. |
+| Two clusters share a segment | It wrote to node 0, and ignored the refusal. | It writes to the primary until that is acknowledged. |
+| The whole cluster stops and starts, and three voters without tables | A write met an election. | Refused writes go to the next primary. So do those of the reloading voter's test, which now picks whom to kill just before it does. |
+| An ailing primary, its successor, a handover with a slow disk, and frames that fit | Node 0 was no longer the primary. | They hand the role to node 0 before they stage their fault. |
+| A gap that no repair can fill, and the tests behind the relay in `test_clients_network.py` | Likewise. | They have elections of 2 s. |
+| A wrong answer fails the search | The first finding was `torn or lost`, which its pattern lacked. The keys that the first read meets decide that. | It names that finding too. |
+| `StalledWriter` | Its turns yield their core, and the wait for it counted against their 200 ms. | That wait, as the kernel counts it, is taken off. Processor time would have missed a turn that sleeps, and a planted sleep of 250 ms still fails the test. |
+
+`npm ci` asked the registry 70 times for each module and worker, which once took 43 s. The installs now take turns and prefer npm's cache, so only a machine's first asks. That one still needs the registry.
+
+These suspects held, and are unchanged:
+
+- `test_growth.py` already has a staleness bound of 10 s and elections of 2 s, and refused nothing under stalls of 1.2 s.
+- `test_hard_stops.py` passed under repeated stalls of 0.4 s. Its election of 100 ms sets the limit on a stop, which is its subject.
+- The benchmark's window of 0.3 s held under stalls of 1.6 s.
+- Clients with timeouts of 0.3 and 0.5 s outlasted a stall of all nodes for 1.2 s.
+- The window of 4 to 7.5 s tells one timeout from two, and only a stall of 3.5 s can fail it. That was not staged.
+
+Elections of 2 s were also tried for the frames that fit. One case then took 26 s, and a narrow path could no longer have deposed the primary, so the test would have been weaker.
+A stall of over 250 ms can still fail that test, or one of an ailing primary, if it comes after the fault is staged. A verdict is counted in beacons, whose pace follows the election's timer.

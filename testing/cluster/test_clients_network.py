@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import pytest
 
+from cluster import STEADY
 from harness import eventually
 from relay import Relay
 from sums import forged, is_number, untagged
@@ -24,7 +25,7 @@ def relay():
 @pytest.fixture
 def relayed(start_lab, relay):
     """A lab whose primary, node 0, advertises the relay."""
-    lab = start_lab(4, "--set", f"0:clients.advertise={relay.address}", memory="4MiB")
+    lab = start_lab(4, "--set", f"0:clients.advertise={relay.address}", memory="4MiB", settings=STEADY)
     relay.port = lab.node(0)["port"]
     assert lab.primary() == 0
     return lab

@@ -56,7 +56,8 @@ def test_a_wrong_answer_fails_the_search(lab):
     assert search("--dir", lab.dir, "--flood", 8000, "--tries", 0).returncode == 0
     done = search("--dir", lab.dir, "--load", "none")  # It takes what those writes left for fresh keys.
     assert done.returncode == 1 and "stand-ins" not in done.stdout
-    assert re.search("FAILED\n(wrong|lost)", done.stderr)
+    # The keys that the first read meets decide how the mismatch shows.
+    assert re.search("FAILED\n(wrong number|torn or lost|lost)", done.stderr)
 
 
 def test_a_hash_that_differs_fails_the_search(lab):

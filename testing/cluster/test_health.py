@@ -23,6 +23,16 @@ def cluster(start_lab):
     return Cluster(start_lab(6, "--machine-faults", settings=BRISK))
 
 
+def lead_with_node_0(cluster):
+    """Elections are quick here, so a stall may have moved the role before the test stages its fault."""
+    eventually(lambda: cluster.call(cluster.await_primary(), "HANDOVER", 0) == 0)
+
+
+def put(cluster, key, value, among=VOTERS):
+    """As a client would, through any election."""
+    return eventually(lambda: cluster.call(cluster.await_primary(among), "PUT", key, value))
+
+
 def warnings(cluster, node=0):
     answer = tidecast("status", "--json", "--server", cluster.lab.address(node), check=False)
     return " ".join(json.loads(answer.stdout)["warnings"])
@@ -41,6 +51,7 @@ def assert_large_writes_reach_all(cluster):
 
 @pytest.mark.parametrize("narrow", ["every-other-node", "one-replica", "the-switch"])
 def test_frames_fit_what_the_path_carries(cluster, narrow):
+    lead_with_node_0(cluster)
     if narrow == "the-switch":
         cluster.run("fault", "--mtu", 1500)
     for node in {"every-other-node": cluster.nodes[1:], "one-replica": [6], "the-switch": []}[narrow]:
@@ -54,7 +65,8 @@ def test_frames_fit_what_the_path_carries(cluster, narrow):
     assert cluster.call(0, "HANDOVER", 1) == 1
 
 
-def test_a_gap_that_no_repair_can_fill_is_fetched_over_tcp(cluster):
+def test_a_gap_that_no_repair_can_fill_is_fetched_over_tcp(start_lab):
+    cluster = Cluster(start_lab(6, settings={**BRISK, **STEADY}))
     cluster.run("fault", "--to", 6, "--mtu", 600)
     assert_large_writes_reach_all(cluster)
     eventually(lambda: "fetching the log" in cluster.lab.log(6))
@@ -72,6 +84,7 @@ def test_a_gap_that_no_repair_can_fill_is_fetched_over_tcp(cluster):
          "drifting-clock"])
 def test_an_ailing_primary_gives_way_once(cluster, faults, reason):
     with Load(cluster, rate=200) as load:
+        lead_with_node_0(cluster)
         for fault in faults:
             cluster.run(*fault)
         successor = cluster.await_primary(VOTERS[1:])
@@ -96,9 +109,10 @@ def test_a_primary_that_is_short_of_cpu_gives_way(start_lab):
         os.kill(pid, signal.SIGCONT)
         return "commits are late" in cluster.lab.log(0)
 
+    lead_with_node_0(cluster)
     eventually(starve)
     eventually(lambda: all(starve() for _ in range(10)) and "late in reaching" in warnings(cluster, 5))
-    assert cluster.call(cluster.await_primary(VOTERS[1:]), "PUT", "limit", "set")
+    put(cluster, "limit", "set", VOTERS[1:])
 
 
 def test_nobody_gives_way_when_all_voters_are_equally_bad_but_status_warns(cluster):
@@ -121,6 +135,7 @@ def test_nobody_gives_way_while_checkpoints_run(start_lab):
 
 
 def test_a_handover_does_not_wait_for_a_slow_disk(cluster):
+    lead_with_node_0(cluster)
     cluster.run("disk", 0, "--sync-delay", "5s")
     with cluster.client(0) as writer:
         writer.send("PUT", "limit", "unsynced")
@@ -169,36 +184,38 @@ def test_a_reloading_voter_keeps_its_seat_while_another_is_dead(start_lab):
     settings = {**SMALL_BUFFER, **SMALL_LOG, "timers.scale": 4, "timers.transfer_idle": "500ms",
                 "catchup.bytes_per_second": "2MiB"}
     cluster = Cluster(start_lab(4, settings=settings))
-    primary = cluster.await_primary()
-    dead, reloading, cut_off, last = (voter for voter in VOTERS if voter != primary)
+    reloading = (cluster.await_primary() + 2) % 5
+    others = [voter for voter in VOTERS if voter != reloading]
     cluster.run("partition", reloading)
 
     def has_trimmed_its_log(voter):
         for number in range(30):
-            cluster.call(cluster.await_primary(), "PUT", f"ballast:{number}", os.urandom(200_000))
+            put(cluster, f"ballast:{number}", os.urandom(200_000))
         return cluster.info(voter)["oldest_logged_seq"] > 30
 
-    for voter in (primary, dead, cut_off, last):
+    for voter in others:
         eventually(lambda: has_trimmed_its_log(voter))
     cluster.run("heal")
     eventually(lambda: cluster.info(reloading)["catchup_bytes"])
     cluster.run("partition", reloading)
+    primary = cluster.await_primary(others)
+    dead, cut_off, last = (voter for voter in others if voter != primary)
     cluster.run("kill", names([dead, primary]))
     time.sleep(1)  # Its transfer is given up.
     cluster.run("heal")
     cluster.run("partition", cut_off)
     always(lambda: cluster.info(reloading)["joined"], 50 * election)
     cluster.run("heal")
-    assert cluster.call(cluster.await_primary([cut_off, last]), "PUT", "limit", "set")
+    put(cluster, "limit", "set", [cut_off, last])
     cluster.await_serving([reloading])
 
 
 def test_three_voters_without_tables_reload_them_from_disk_and_keep_their_seats(start_lab):
     cluster = Cluster(start_lab(4, settings={**SMALL_LOG, "timers.scale": 4}))
     for number in range(30):
-        cluster.call(cluster.await_primary(), "PUT", f"ballast:{number % 3}", os.urandom(200_000))
+        put(cluster, f"ballast:{number % 3}", os.urandom(200_000))
     eventually(lambda: all(cluster.counts("checkpoints").values()))
-    cluster.lab.converge(cluster.call(cluster.await_primary(), "PUT", "limit", "one million"))
+    cluster.lab.converge(put(cluster, "limit", "one million"))
     left = [0, 1, 2]
     cluster.run("kill", "3-4")
     cluster.run("fault", "--drop", 1)
@@ -208,21 +225,22 @@ def test_three_voters_without_tables_reload_them_from_disk_and_keep_their_seats(
         cluster.damage(voter, b"one million")
         eventually(lambda: cluster.info(voter)["hash_mismatches"])
     cluster.run("heal")
-    assert cluster.call(cluster.await_primary(left), "PUT", "other", "set")
+    put(cluster, "other", "set", left)
     assert all(cluster.lab.read(voter, "limit")[1] == b"one million" for voter in left)
     assert any("from this node's disk" in cluster.lab.log(voter) for voter in left)
 
 
 def test_a_successor_that_ails_at_once_gives_way_too(start_lab):
     cluster = Cluster(start_lab(5, settings={**BRISK, "timers.staleness": "20ms"}))
-    ailing = 0
+    lead_with_node_0(cluster)
+    ailing, failovers = 0, cluster.counts("failovers", VOTERS)
     for _ in range(2):
         cluster.run("fault", "--from", ailing, "--delay", "40ms")
         ailing = cluster.await_primary([voter for voter in VOTERS if voter != ailing])
         cluster.run("heal")
     cluster.await_serving()
     assert cluster.total("health_handovers", VOTERS) >= 2
-    assert cluster.total("failovers", VOTERS) == 0
+    assert cluster.counts("failovers", VOTERS) == failovers
     cluster.run("kill", ailing)
     successor = cluster.await_primary([voter for voter in VOTERS if voter != ailing])
-    eventually(lambda: cluster.info(successor)["failovers"] >= 1)
+    eventually(lambda: cluster.info(successor)["failovers"] > failovers[successor])

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import VOTERS, always, names
+from cluster import STEADY, VOTERS, always, names
 from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 from operating import BRISK, status
 from test_lab_trunks import Machine
@@ -13,8 +13,8 @@ QUICK = {**BRISK, "timers.election": "150ms"}
 
 
 @pytest.fixture
-def lab(start_lab):
-    return start_lab(6, settings=QUICK)
+def lab(start_lab, request):
+    return start_lab(6, settings=getattr(request, "param", QUICK))
 
 
 def folder_of(lab, node):
@@ -32,9 +32,16 @@ def assert_all_hold(lab, value):
     assert lab.read(5, "balance", after=last)[1] == value.encode()
 
 
+def warns(lab, asked, text):
+    return any(text in warning for warning in status(lab, asked)["warnings"]) and text in lab.log(asked)
+
+
 def await_warning(lab, asked, text):
-    eventually(lambda: any(text in warning for warning in status(lab, asked)["warnings"]))
-    eventually(lambda: text in lab.log(asked))
+    eventually(lambda: warns(lab, asked, text))
+
+
+def await_primarys_warning(lab, text):
+    eventually(lambda: warns(lab, lab.primary(), text))
 
 
 def has_no_primary(lab):
@@ -68,20 +75,23 @@ def wrong_folder(request, lab, start_lab, tmp_path):
     return tmp_path / "wrong"
 
 
+@pytest.mark.parametrize("lab", [{**BRISK, **STEADY}], ids=["steady"], indirect=True)
 def test_a_wrong_folder_changes_nothing_in_a_running_cluster_or_at_a_cold_start(lab, wrong_folder):
+    # While the epoch must last, only the node with the wrong folder is quick to stand for election.
+    quick = f"--set=timers.election={QUICK['timers.election']}"
     write(lab, "late")
     before = status(lab)
     lab.run("wipe", 3)
     shutil.copytree(wrong_folder, folder_of(lab, 3), dirs_exist_ok=True)
     described = tidecast("inspect", folder_of(lab, 3)).stdout
-    lab.run("start", 3)
-    await_warning(lab, lab.primary(), "node 3 ")
+    lab.run("start", 3, quick)
+    await_primarys_warning(lab, "node 3 ")
     await_warning(lab, 3, f"hears cluster {before['cluster_id']}")
     assert status(lab)["epoch"] == before["epoch"] and not lab.info(3)["serving"]
     write(lab, "later")
 
     lab.run("kill", "all")
-    lab.run("start", "all")
+    lab.run("start", "all", quick)
     await_warning(lab, 1, "move its folder away")
     assert has_no_primary(lab)
 
@@ -110,7 +120,7 @@ def test_a_replaced_voter_never_regains_its_seat(lab, tmp_path):
 
     put_back("old")
     lab.run("start", 4)
-    await_warning(lab, lab.primary(), "replaced as voter 4 is running")
+    await_primarys_warning(lab, "replaced as voter 4 is running")
     await_warning(lab, 4, "this machine has been replaced")
     always(lambda: not lab.info(4)["joined"], 1)
 
@@ -184,12 +194,12 @@ def test_a_replica_keeps_its_cluster_until_its_setting_names_another(lab, tmp_pa
     write(lab, "backed up")
     tidecast("backup", "--server", lab.address(5), tmp_path / "backup")
     lab.converge(write(lab, "lost"))
-    old = lab.info(5)
     lab.run("wipe", "voters")
+    old = lab.info(5)
     for node in VOTERS:
         tidecast("restore", tmp_path / "backup", "--data", folder_of(lab, node))
     lab.run("start", "voters")
-    await_warning(lab, lab.primary(), ": 5, 6")
+    await_primarys_warning(lab, ": 5, 6")
     await_warning(lab, 5, "restart it")
     now = lab.info(5)
     assert not now["serving"] and (now["applied_seq"], now["epoch"]) == (old["applied_seq"], old["epoch"])
@@ -276,6 +286,9 @@ def test_two_clusters_with_one_key_share_a_segment(segment, new_lab, tmp_path):
     def call(machine, node, *words):
         return " ".join(machine.call(node, *words))
 
+    def put(machine, key, value):
+        eventually(lambda: call(machine, machine.lab.primary(), "PUT", key, value).isdigit())
+
     def bring_up(machine, *options):
         machine.lab = new_lab(program=(*machine.enter, TIDECAST))
         machine.lab.up(None, "--nodes", "0-5", "--trunk", "wire", "--catchup-host", "127.0.0.1",
@@ -284,7 +297,7 @@ def test_two_clusters_with_one_key_share_a_segment(segment, new_lab, tmp_path):
     tidecast("keygen", tmp_path / "key")
     live, drill = segment
     bring_up(live)
-    call(live, 0, "PUT", "owner", "live")
+    put(live, "owner", "live")
     live.run(TIDECAST, "backup", "--server", live.lab.address(5), tmp_path / "backup")
     bring_up(drill, "--no-wait", "--set", '5:cluster="00000000000000ab"')
     drill.lab.run("wipe", "all")
@@ -293,7 +306,7 @@ def test_two_clusters_with_one_key_share_a_segment(segment, new_lab, tmp_path):
         tidecast("init", "--data", folder_of(drill.lab, node))
     drill.lab.run("start", "voters")
     drill.lab.run("wait", "voters")
-    call(drill, drill.lab.primary(), "PUT", "owner", "drill")
+    put(drill, "owner", "drill")
 
     drill.lab.run("fault", "--to", 5, "--drop", 1)  # Its link comes up late.
     drill.lab.run("start", 5, "--set", "cluster=")
@@ -309,7 +322,7 @@ def test_two_clusters_with_one_key_share_a_segment(segment, new_lab, tmp_path):
     for machine, owner in [(live, "live"), (drill, "drill")]:
         lost = machine.lab.primary()
         machine.lab.run("kill", lost)
-        eventually(lambda: call(machine, machine.lab.primary(), "PUT", "more", 1).isdigit())
+        put(machine, "more", 1)
         machine.lab.run("start", lost)
         machine.lab.run("wait", names(range(6)))
         for node in range(6):

@@ -3,6 +3,7 @@ import os
 import re
 import shutil
 import tomllib
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -56,8 +57,15 @@ def test_a_local_reader_is_refused_meanwhile_and_then_sees_what_it_missed(cluste
 
 
 def test_the_whole_cluster_stops_and_starts(start_lab):
+    def put_all():
+        """An election refuses the rest, which are then for the next primary."""
+        replies = cluster.lab.client().pipeline(unwritten, 32)
+        del unwritten[:len(list(takewhile(lambda reply: isinstance(reply, int), replies)))]
+        return not unwritten and replies[-1]
+
     cluster = Cluster(start_lab(5, settings={**SMALL_LOG, "timers.election": "150ms"}))
-    last = cluster.lab.client().pipeline([("PUT", i % 50, os.urandom(4000)) for i in range(2000)], 32)[-1]
+    unwritten = [("PUT", i % 50, os.urandom(4000)) for i in range(2000)]
+    last = eventually(put_all)
     cluster.lab.converge(last)
     values = cluster.lab.read(5, *range(50))[1:]
     cluster.run("stop", "all")
