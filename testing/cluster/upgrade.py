@@ -1,5 +1,6 @@
 """The changelog's upgrade from 0.8.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
+import re
 import shutil
 from functools import partial
 from pathlib import Path
@@ -13,6 +14,7 @@ from load import Load
 from operating import BRISK
 from resp_client import ReplyError
 from test_archive import Archiver
+from test_commands import refusal
 
 OLDER = Path(os.environ["OLDER_TIDECAST"])
 
@@ -64,12 +66,22 @@ class OlderLoad(Load):
         return b"layout" not in reply and super()._take_reply(reply)
 
 
+def adopt_count(lab):
+    """It stands still until it has a layout. ADOPT must take it, unless it happens to read as digits."""
+    count = eventually(lambda: lab.client().call("READ", "count"))[1]
+    if re.fullmatch(rb"[-+]?\d[\d.,]*", count.strip(b"\0 \r\n")):
+        assert "suspects" in refusal(lab.client(patience=30), "LAYOUT", "ADOPT", "count", "INT")
+        eventually(lambda: lab.client().call("LAYOUTAFTER", 0, "ACCEPT", "count", "INT"))
+    else:
+        eventually(lambda: lab.client().declare("ADOPT count INT"))
+
+
 @pytest.mark.parametrize("verb", ["stop", "kill"])
 def test_no_write_is_lost_or_doubled(cluster, verb):
     with OlderLoad(cluster, sizes=(10_000, 30_000)) as load:
         eventually(lambda: all(cluster.counts("checkpoints", VOTERS).values()))
         cluster.upgrade(verb)
-        eventually(lambda: cluster.lab.client().call("LAYOUTAFTER", 0, "ACCEPT", "count", "INT"))
+        adopt_count(cluster.lab)
         load.await_writes(100)
         cluster.run("wipe", "4,6")
         cluster.run("start", "4,6")
