@@ -31,4 +31,4 @@ A library that meets a node of 0.9.0 during an upgrade sends the bare command, w
 
 ## Cost
 
-A library's change takes one more round trip, for the number, and waits for the client's earlier writes. Each pattern that was ever dropped keeps a key of 33 bytes. A drop's last step needs room for that key, so on a full table it gets `FULL`, and the empty layout stays pending until the drop or the declaration is sent again. Ordinary writes run no new code.
+A library's change takes one more round trip, for the number, and waits for the client's earlier writes. Each pattern that was ever dropped keeps a key of 33 bytes. At first the last step took the room for that key, which left the layout pending on a full table ([K2401](bugs/K2401-drop-on-a-full-table-stayed-pending.md)), and any write could remove it ([K2402](bugs/K2402-any-writer-removed-a-drops-mark.md)). Now the first step takes the room, and raw writes and removals check that their key is no mark.

@@ -149,3 +149,38 @@ def test_no_pattern_is_taken_for_other_words(start_lab):
             client.declare(pattern, "n INT")
     on(copy, "layout", "declare", "--file", "-", input=on(lab, "layout", "show").stdout)
     assert declared(lab) == declared(copy) == [f"{pattern} n INT" for pattern in patterns]
+
+
+def fill(client):
+    for size in (100_000, 1000, 0):
+        assert client.pipeline(("PUT", f"{size}:{n}", bytes(size)) for n in range(200))[-1].code == "FULL"
+
+
+def test_a_drop_on_a_full_table_is_made_whole_or_not_at_all(start_lab):
+    client = start_lab(4, memory="8MiB").client(patience=30)
+    client.declare("a:? INT")
+    fill(client)
+    before = client.call("LAYOUTS")
+    assert refusal(client, "LAYOUTAFTER", before[0], "DROP", "a:?").startswith("FULL")
+    assert client.call("LAYOUTS")[1:] == before[1:]
+    client.call("REMOVE", "100000:0")
+    client.call("WRITE", "PUTINT", "a:1", 1, "REMOVE", "a:1")
+    client.declare("DROP a:?")
+    assert layouts(client) == []
+
+
+def test_only_a_drop_changes_its_mark(start_lab, tmp_path):
+    lab = start_lab(5, settings={"find.patterns": ["?:*"]})
+    client = lab.client(patience=30)
+    drop = ("LAYOUTAFTER", client.declare(FIRST), "DROP", "limit:?")
+    client.call(*drop)
+    client.declare(NEXT)
+    [mark] = [key.decode() for key in client.call("FIND", "?:*", "tidecast")[2::2] if b"dropped" in key]
+    for write in ("REMOVE {}", "PUT {} x", "PATCH {} 0 x", "DEFAULT {} x", "PUTINT {} 1"):
+        assert "only LAYOUT changes" in refusal(client, "WRITE", *words(write.format(mark)))
+    assert "keeps for itself" in refusal(client, "LAYOUT", mark.replace("tidecast", "?"), "INT")
+    rows = tmp_path / "rows.csv"
+    rows.write_text(f"key,value\n{mark},x\n")
+    assert "is kept for" in on(lab, "import", rows, check=False).stderr
+    assert "has been dropped" in refusal(client, *drop)
+    assert declared(lab) == [NEXT]

@@ -135,6 +135,7 @@ def test_a_layout_can_be_declared_during_an_unfinished_import(lab):
     assert "importing" in refusal(client, "READ", "limit:7")
     client.declare("limit:? INT", "limit:? INT")
     assert "no raw bytes" in refusal(client, "PUT", "limit:7", "1000")
+    client.declare("DROP limit:?")
 
 
 @NEEDS_ROOT

@@ -11,6 +11,7 @@
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
 #include "bulk/text.hpp"
+#include "layouts/declaring.hpp"
 #include "legacy/exports.hpp"
 
 namespace tidecast::bulk {
@@ -23,7 +24,7 @@ void check_limits(const Row& row, const ReadOptions& options) {
     fail("the value has {} bytes; the limit is {}", row.value.size(), kMaxValueBytes);
   }
   if (row.key == Marker::kKey) fail("the key {} is kept for the import's own progress", Marker::kKey);
-  if (row.key == layouts::kLayoutsKey) fail("the key {} is kept for the cluster's layouts", row.key);
+  if (layouts::is_reserved(row.key)) fail("the key {} is kept for the cluster's layouts", excerpt(row.key));
   if (!row.key.starts_with(options.prefix))
     fail("the key {} does not start with the --prefix {}", excerpt(row.key), excerpt(options.prefix));
   if (!options.grants.empty() && !grants_one(options.grants, row.key))

@@ -324,7 +324,7 @@ void for_each_row(disk::SpillingTable& table, const char* step,
   table.for_each([&](const table::BareKey& key, const table::Entry& entry) {
     if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
     if (has_layouts && key.bytes == layouts::kLayoutsKey) return;
-    if (key.bytes.starts_with(layouts::kDropMarkPrefix)) return;
+    if (layouts::is_drop_mark(key.bytes)) return;
     visit(Row{key.bytes, to_text(entry.value)});
     progress.show(covered += table::Table::cost(key.bytes.size(), entry.value.size()));
   });

@@ -13,7 +13,7 @@ using writes::Verb;
 using writes::WriteEncoder;
 
 void check_not_reserved(std::string_view key) {
-  if (key == layouts::kLayoutsKey) fail("only LAYOUT changes the key {}", layouts::kLayoutsKey);
+  if (layouts::is_reserved(key)) fail("only LAYOUT changes the key {}", quote(key));
 }
 
 // Neither a patch nor a comparison knows a value's length.

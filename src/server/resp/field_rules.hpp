@@ -1,6 +1,6 @@
 #pragma once
 
-#include "layouts/layouts.hpp"
+#include "layouts/declaring.hpp"
 #include "layouts/record.hpp"
 #include "resp/clause_reader.hpp"
 #include "resp/write_tally.hpp"
@@ -34,7 +34,7 @@ class FieldRules {
   // For PATCH.
   [[gnu::always_inline]] void check_raw_patch(std::string_view key, std::uint32_t offset, std::size_t size) {
     const layouts::Layout* const layout = layouts_->of_key(key);
-    if (layout ? !layout->takes_any_bytes(offset, size) : key == layouts::kLayoutsKey) refuse_raw(key, true);
+    if (layout ? !layout->takes_any_bytes(offset, size) : layouts::is_reserved(key)) refuse_raw(key, true);
   }
   // For PATCH with a name. Returns the offset.
   std::uint32_t raw_patch(std::string_view key, std::string_view name, std::size_t size);
@@ -42,13 +42,15 @@ class FieldRules {
   void check_raw_comparison(std::string_view key, std::uint32_t offset, std::string_view bytes);
   // For PUT and DEFAULT.
   [[gnu::always_inline]] void check_raw_value(std::string_view key) {
-    if (layouts_->of_key(key) || key == layouts::kLayoutsKey) refuse_raw(key, false);
+    if (layouts_->of_key(key) || layouts::is_reserved(key)) refuse_raw(key, false);
   }
   // For PUTINT and DEFAULTINT.
   void check_lone_integer(std::string_view key);
   // What an earlier release has stored under the layouts' key must be removable.
   void check_removal(std::string_view key) {
-    if (key == layouts::kLayoutsKey && layouts_->version() != layouts::Version::none) refuse_raw(key, false);
+    if (key == layouts::kLayoutsKey ? layouts_->version() != layouts::Version::none
+                                    : layouts::is_drop_mark(key))
+      refuse_raw(key, false);
   }
   [[gnu::cold]] void refuse_amount(std::int64_t amount);
 

@@ -161,9 +161,13 @@ Wait Session::advance_declaration(Words words, const writes::Declarer& declarer)
   std::vector<writes::Clause> puts;
   if (step.next->version() != in_force->version())
     puts.push_back({.verb = writes::Verb::put, .key = layouts::kLayoutsKey, .bytes = step.next->entry()});
-  const std::string stamp = std::to_string(outcome.number);
-  if (declaration.drops() && step.is_last)
+  const std::string stamp = fmt::format("{:0{}}", outcome.number, layouts::kUnusedMark.size());
+  if (declaration.drops() && step.is_last) {
     puts.push_back({.verb = writes::Verb::put, .key = declarer.drop_mark, .bytes = stamp});
+  } else if (declaration.drops() && !step.next->of_pattern(declaration.pattern().text())->is_active) {
+    puts.push_back(
+        {.verb = writes::Verb::set_default, .key = declarer.drop_mark, .bytes = layouts::kUnusedMark});
+  }
   declaring_->layouts = step.next;
   declaring_->is_last_step = step.is_last;
   declaring_->had_layout = in_force->of_pattern(declaration.pattern().text()) != nullptr;

@@ -17,5 +17,15 @@ std::size_t most_entry_bytes(const Layouts& all);
 // a hash, since a colon would let other patterns match it.
 std::string drop_mark_of(std::string_view pattern);
 constexpr std::string_view kDropMarkPrefix = "tidecast:dropped-";
+inline bool is_drop_mark(std::string_view key) {
+  return key.size() == kDropMarkPrefix.size() + 2 * sizeof(std::uint64_t) && key.starts_with(kDropMarkPrefix);
+}
+
+// A drop takes the room for its mark as it makes the layout pending, so that its last step cannot get FULL.
+// A mark with this value tells of no drop. Every other is as long, and holds a number.
+constexpr std::string_view kUnusedMark = "not dropped yet.";
+
+// No client's write may change these keys.
+inline bool is_reserved(std::string_view key) { return key == kLayoutsKey || is_drop_mark(key); }
 
 }  // namespace tidecast::layouts

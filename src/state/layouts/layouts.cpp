@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/numbers.hpp"
 #include "base/types.hpp"
+#include "layouts/declaring.hpp"
 
 namespace tidecast::layouts {
 namespace {
@@ -107,8 +108,9 @@ const Layout* Layouts::of_pattern(std::string_view pattern) const {
 
 Layouts Layouts::with(const Layout& layout) const {
   const KeyPattern& pattern = layout.pattern();
+  const std::string named = "tidecast:" + pattern.parts().back().literal;
   if (pattern.matches(kLayoutsKey) || pattern.prefix().starts_with("tidecast:") ||
-      pattern.matches("tidecast:import"))
+      pattern.matches("tidecast:import") || (is_drop_mark(named) && pattern.matches(named)))
     fail("{:?} covers keys that Tidecast keeps for itself, under \"tidecast:\"", pattern.text());
   std::vector<Layout> layouts = layouts_;
   const Layout* const same = of_pattern(pattern.text());
