@@ -41,7 +41,8 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   const bool can_nack = !is_stuck(now, log, backlog.gaps) && is_held;
   const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4);
   const std::uint64_t missing = backlog.gaps.missing_under(log.committed());
-  if (can_nack && !backlog.is_lossy && missing <= most / (is_fetching ? kMostRepaired / kLeftToNacks : 1)) {
+  const bool leaves_little = has_drawn_much(now, missing) || is_fetching;
+  if (can_nack && !backlog.is_lossy && missing <= most / (leaves_little ? kMostRepaired / kLeftToNacks : 1)) {
     // A transfer also ends well when it reaches the frames that were kept.
     const bool has_fetched = tries_.has_begun && tries_.failures == 0 && !tries_.was_slow;
     context_.counters.log_catchups += is_fetching || (state_ == State::far && has_fetched);
@@ -95,6 +96,16 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     on_progress(now, log.end().position);
   }
   return is_held && tries_.failures > 0 ? Source::nacks : source;
+}
+
+// A plain replica's gaps may be a crowd's, which one broadcast fills. Those that a voter has under the commit
+// mark are its own.
+bool LogFetch::has_drawn_much(Instant now, std::uint64_t missing) {
+  const std::uint64_t more = missing - std::min(missing, std::exchange(last_missing_, missing));
+  if (more > 0 && state_ == State::near && context_.settings.is_voter() && repairs_.allows(now))
+    repairs_.spend(now, kRepairSpan * static_cast<std::int64_t>(std::min(more, kMostRepaired)) /
+                            std::int64_t{kMostRepaired});
+  return !repairs_.allows(now);
 }
 
 // One of a crowd has given its transfer up, and so could not tell if another would be quicker.

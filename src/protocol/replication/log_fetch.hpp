@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/budget.hpp"
 #include "log/transfer.hpp"
 #include "repair/gaps.hpp"
 #include "replication/log.hpp"
@@ -50,6 +51,9 @@ class LogFetch {
   void on_end(Instant now, const log::FetchEnd& end);
 
  private:
+  // Repairs may bring a voter as much in this time as they may in one gap.
+  static constexpr Duration kRepairSpan = 100ms;
+
   // Since the node was last near.
   struct Tries {
     int failures = 0;
@@ -65,6 +69,8 @@ class LogFetch {
 
   // The only place where the state changes. `due` is when to start a transfer, or to give one up.
   void enter(State next, Instant due);
+  // Whether repairs have lately brought more than their share.
+  bool has_drawn_much(Instant now, std::uint64_t missing);
   // True if the transfer has just begun to fill its link, while many others fetch.
   bool judge_supply(Instant now, const Backlog& backlog);
   bool is_stuck(Instant now, const Log& log, const repair::Gaps& gaps);
@@ -76,6 +82,8 @@ class LogFetch {
   Position reached_;  // By the transfer under way.
   NamedDonor donor_;
   Tries tries_;
+  Budget repairs_{2 * kRepairSpan};
+  std::uint64_t last_missing_ = 0;
   bool is_lossy_ = false;
   // The first gap under the commit mark, and since when it has started there.
   std::optional<std::pair<Position, Instant>> first_gap_;
