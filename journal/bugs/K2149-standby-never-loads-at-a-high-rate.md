@@ -16,7 +16,7 @@ One thread replays the live writes into the table that it is loading, and the he
 
 ## Fix
 
-A voter gets that room under any load, once it has failed to gain in eight more spans of 32 bounds than it has gained. It keeps the room until it has caught up. The earlier bounds hold: an outlier gets none, and room that is of no use is offered ever more seldom. `status` says when writers make room.
+A voter that is [loading](K2400-narrow-voter-keeps-slowing-writers.md) gets that room under any load, once it has failed to gain in eight more spans of 32 bounds than it has gained. It keeps the room until it has caught up. The earlier bounds hold: an outlier gets none, and room that is of no use is offered ever more seldom. `status` says when writers make room.
 
 ## Test
 

@@ -23,6 +23,9 @@ struct Advice {
 
 // Of a follower that is catching up, in bytes.
 struct Backlog {
+  // Part of the basis while it loads a snapshot, and its link has not been full.
+  static constexpr std::uint64_t kLoading = std::uint64_t{1} << 63;
+
   std::uint64_t sent = 0;  // The end of the log, as far as it has heard. Zero if it reports no backlog.
   std::int64_t owed = 0;   // Less what it has loaded of a snapshot, whose size is not known.
   // Behind a full link: how many more of the live frames it can keep, and a running count of those it could

@@ -31,7 +31,7 @@ std::optional<double> Room::end_round(Instant now, const Round& round) {
     } else if (now >= record.span.began + span_) {
       end_span(now, record, laggard.backlog);
     }
-    const double held = now < record.tries.rests_until ? 0 : load_on(laggard.node, record);
+    const double held = now < record.tries.rests_until ? 0 : load_on(laggard, record);
     const auto pace = pace_for(held, record, laggard);
     record.span.had_room &= pace.has_value();
     if (!pace || *pace > pace_.value_or(*pace)) continue;
@@ -80,9 +80,9 @@ void Room::end_span(Instant now, Record& record, const Backlog& backlog) const {
   }
 }
 
-double Room::load_on(NodeId node, const Record& record) const {
+double Room::load_on(const Laggard& laggard, const Record& record) const {
   // The room itself holds writers back, which makes an overload of any load.
-  if (record.is_outrun(node)) return record.load;
+  if (record.is_outrun(laggard)) return record.load;
   return is_overload() && held_.seconds() > 0 ? held_.bytes_per_second() : 0;
 }
 
@@ -91,7 +91,7 @@ std::optional<double> Room::pace_for(double held, const Record& record, const La
   const double common_capacity = held / kHeldShare;
   const double cost = 1 + need(laggard.backlog);
   // Entries load faster than writes replay, so the intake that room allows says little of that without it.
-  const bool gains = !record.is_outrun(laggard.node) && record.intake >= (cost + kLeastGain) * held;
+  const bool gains = !record.is_outrun(laggard) && record.intake >= (cost + kLeastGain) * held;
   if (gains || is_outlier(laggard.node, record.capacity, common_capacity)) return std::nullopt;
   cover<"flow: writers make room for a follower that does not gain">();
   return kLeastShare * std::min(record.capacity, common_capacity) / cost;

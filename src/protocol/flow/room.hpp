@@ -10,7 +10,8 @@
 namespace tidecast::flow {
 
 // The room that writers leave, during an overload, for a follower that could not catch up otherwise. A voter
-// that keeps losing ground gets it under any load, since the cluster lacks its vote meanwhile.
+// that keeps losing ground while it loads a snapshot gets it under any load, since the cluster lacks its vote
+// meanwhile.
 //
 // Behind a full link, a live frame that its ring cannot keep must cross that link again. So to be done before
 // the ring is full, it needs to gain `owed / (owed + keeps)` bytes for each that is written. Elsewhere its
@@ -59,7 +60,12 @@ class Room {
     int lost_spans = 0;               // Less those in which it gained, until there are kSpansOutrun.
     Tries tries;
 
-    bool is_outrun(NodeId node) const { return node < kVoters && lost_spans == kSpansOutrun; }
+    // Only while it loads, and if it can keep up afterwards. Otherwise it would need room again and again.
+    bool is_outrun(const Laggard& laggard) const {
+      return laggard.node < kVoters && lost_spans == kSpansOutrun &&
+             (laggard.backlog.basis & Backlog::kLoading) != 0 &&
+             static_cast<double>(laggard.backlog.speed) > (1 + kLeastGain) * load;
+    }
   };
   // On the pace, once room has ended.
   struct Ceiling {
@@ -70,7 +76,7 @@ class Room {
   void measure_overload(Instant now, const Round& round);
   void end_span(Instant now, Record& record, const Backlog& backlog) const;
   // What writers would write without room, if that follower is due any. Otherwise zero.
-  double load_on(NodeId node, const Record& record) const;
+  double load_on(const Laggard& laggard, const Record& record) const;
   static std::optional<double> pace_for(double held, const Record& record, const Laggard& laggard);
 
   const Duration span_, memory_;

@@ -63,6 +63,7 @@ class LaggingVoter : public OneLaggard {
  protected:
   LaggingVoter() {
     node = 3;
+    backlog.basis = Backlog::kLoading;
     is_overload = false;
   }
 };
@@ -70,6 +71,16 @@ class LaggingVoter : public OneLaggard {
 TEST_F(LaggingVoter, GetsNoRoomWhileItGainsByItself) { EXPECT_DOUBLE_EQ(run(5s, 1), 1); }
 
 TEST_F(LaggingVoter, GetsNoRoomIfItIsAnOutlier) { EXPECT_DOUBLE_EQ(run(5s, 0.24), 1); }
+
+TEST_F(LaggingVoter, GetsNoRoomUnlessItIsLoading) {
+  backlog.basis = 0;
+  EXPECT_DOUBLE_EQ(run(5s, 0.6), 1);
+}
+
+TEST_F(LaggingVoter, GetsNoRoomIfItCouldNotKeepUpAfterwards) {
+  backlog.speed = static_cast<std::uint64_t>(1000 * 0.8 * kCommon);
+  EXPECT_DOUBLE_EQ(run(5s, 0.6), 1);
+}
 
 TEST_F(LaggingVoter, GetsNoRoomForAShortStall) {
   run(100ms, 1);
