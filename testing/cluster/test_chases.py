@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG, VOTERS, Cluster
-from harness import eventually
-from test_catch_up import MIB, catch_ups, fill, giving
+from cluster import SMALL_LOG, VOTERS, Cluster, appliers
+from harness import eventually, open_bug
+from test_catch_up import MIB, await_loading, catch_ups, fill, giving
 
 # The table is large enough for the donor's and the receiver's further threads to start.
 TABLE, TRANSFER = 16 * MIB, 2 * MIB
@@ -79,3 +79,19 @@ def test_a_node_arrives_while_the_log_is_five_times_as_fast_as_its_snapshot(star
         cluster.run("start", node)
         cluster.lab.converge(last)
         assert catch_ups(cluster, node)["snapshot"] == 0
+
+
+def test_a_standbys_appliers_help_to_replay_the_writes_that_come_while_it_loads(start_lab):
+    """Healthy nodes apply on those threads, so without them the log outruns it at the highest rates."""
+    cluster = Cluster(start_lab(4, memory="64MiB", settings={**giving(f"{MIB // 4}"), **appliers({3: 2})}))
+    fill(cluster, TABLE)
+    cluster.run("wipe", 3)
+    cluster.run("start", 3)
+    await_loading(cluster, 3)
+    before = cluster.info(3)
+    with steady_writes(cluster, MIB):
+        eventually(lambda: cluster.info(3)["catchup_bytes"] > before["catchup_bytes"] + MIB // 2)
+    after = cluster.info(3)
+    assert after["snapshot_catchups"] == 0
+    with open_bug("K2149"):
+        assert after["applier_busy_turns"] > before["applier_busy_turns"]

@@ -379,3 +379,38 @@ def test_a_site_that_was_rolled_back_stays_closed_and_its_partner_keeps_the_conf
         live.run("kill", "voters")
     site(warm, *PROMOTE)
     assert eventually(lambda: warm.client().call("READAFTER", number, "limit"))[1] == b"0"
+
+
+@NEEDS_ROOT
+def test_a_site_that_was_rolled_back_with_its_replica_serves_again_from_its_real_folders(start_sites):
+    live, _, _ = start_sites()
+    folders = [live.node(voter)["data"] for voter in range(5)]
+
+    def forget_witness():
+        for witness in live.dir.rglob("*.witness"):
+            witness.unlink()
+        Path(live.node(5)["table"]).unlink(missing_ok=True)
+
+    live.client().call("PUT", "limit", 1000)
+    live.run("stop", "all")
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.old")
+    live.run("start", "all")
+    number = eventually(lambda: live.client().call("PUT", "limit", 0))
+    eventually(lambda: live.client().call("WAITREMOTE", number, 1000))
+    live.run("kill", "all")
+    for folder in folders:
+        shutil.move(folder, f"{folder}.real")
+        shutil.move(f"{folder}.old", folder)
+    forget_witness()
+    live.run("start", "all")
+    eventually(lambda: any(live.info(each).get("site_copy_ahead_seq", 0) >= number for each in range(5)))
+    eventually(lambda: live.info(5)["site_closed"] == "held" and list(live.dir.rglob("*.witness")))
+
+    live.run("stop", "all")
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.move(f"{folder}.real", folder)
+    forget_witness()
+    live.run("start", "all")
+    assert [live.read(node, "limit", after=number)[1] for node in range(6)] == [b"0"] * 6
