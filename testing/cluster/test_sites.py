@@ -385,11 +385,12 @@ def test_a_site_that_was_rolled_back_stays_closed_and_its_partner_keeps_the_conf
 def test_a_site_that_was_rolled_back_with_its_replica_serves_again_from_its_real_folders(start_sites):
     live, _, _ = start_sites()
     folders = [live.node(voter)["data"] for voter in range(5)]
+    table = Path(live.node(5)["table"])
+    witness = Path(f"{table}.cluster.witness")
 
     def forget_witness():
-        for witness in live.dir.rglob("*.witness"):
-            witness.unlink()
-        Path(live.node(5)["table"]).unlink(missing_ok=True)
+        witness.unlink(missing_ok=True)
+        table.unlink(missing_ok=True)
 
     live.client().call("PUT", "limit", 1000)
     live.run("stop", "all")
@@ -405,7 +406,7 @@ def test_a_site_that_was_rolled_back_with_its_replica_serves_again_from_its_real
     forget_witness()
     live.run("start", "all")
     eventually(lambda: any(live.info(each).get("site_copy_ahead_seq", 0) >= number for each in range(5)))
-    eventually(lambda: live.info(5)["site_closed"] == "held" and list(live.dir.rglob("*.witness")))
+    eventually(lambda: live.info(5)["site_closed"] == "held" and witness.exists())
 
     live.run("stop", "all")
     for folder in folders:
