@@ -233,3 +233,7 @@ These suspects held, and are unchanged:
 
 Elections of 2 s were also tried for the frames that fit. One case then took 26 s, and a narrow path could no longer have deposed the primary, so the test would have been weaker.
 A stall of over 250 ms can still fail that test, or one of an ailing primary, if it comes after the fault is staged. A verdict is counted in beacons, whose pace follows the election's timer.
+
+## An answer that came too soon
+
+`test_an_outcome_that_is_taken_after_a_promotion_hides_no_loss` failed once on an overloaded machine, because its first read was refused as `discarded`. The test needs a write's answer to stay in the socket until after the promotion. But `flush()` also takes in the answers that have arrived, so a client that loses its core just after sending gets that answer, and is then rightly told of the loss one read sooner. That cause comes from reading. The primary is now stopped during that flush, and the assertions are unchanged.

@@ -1,8 +1,10 @@
 """Single cases of choosing and trusting nodes, beside the table in test_finding_nodes.py."""
 import json
 import os
+import signal
 import statistics
 import time
+from pathlib import Path
 
 import pytest
 
@@ -41,15 +43,21 @@ def test_an_outcome_that_is_taken_after_a_promotion_hides_no_loss(start_sites): 
 
     old, new, link = start_sites()
     client = Client([old.address(5), new.address(5)], name="desk", timeout=60, silence=10)
-    for value in (b"kept", b"lost"):
-        client.submit(Write().put(KEY, value))
-        client.flush()
-        eventually(lambda: old.client().call("READ", KEY)[1] == value)
-        if value == b"kept":
-            put_at_both(old, "copied")
-            link("cut")
+    client.submit(Write().put(KEY, b"kept"))
+    client.flush()
+    eventually(lambda: old.client().call("READ", KEY)[1] == b"kept")
+    put_at_both(old, "copied")
+    link("cut")
+    # A flush takes in the answers that have arrived, and the second must stay in the socket.
+    primary = old.node(old.primary())["pid"]
+    os.kill(primary, signal.SIGSTOP)
+    eventually(lambda: "\nState:\tT" in Path(f"/proc/{primary}/status").read_text())
+    client.submit(Write().put(KEY, b"lost"))
+    client.flush()
+    os.kill(primary, signal.SIGCONT)
+    eventually(lambda: old.client().call("READ", KEY)[1] == b"lost")
     old.client().call("PUT", "later", "v")
-    assert client.next()  # That also takes in the second answer, unless a checkup's lies between.
+    assert client.next()
     old.run("power", "off")
     site(new, *PROMOTE)
     assert eventually(read) == b"kept"

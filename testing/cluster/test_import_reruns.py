@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import NEEDS_ROOT, eventually, tidecast
+from harness import NEEDS_ROOT, eventually, open_bug, tidecast
 from test_bulk import MARKER, on, refusal, spawn, whole, write_book  # noqa: F401 (fixture)
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (fixture)
 
@@ -276,3 +276,18 @@ def test_a_file_with_a_key_that_its_user_may_not_change_stores_nothing(start_lab
     assert eventually(lambda: client.call("READ", "account:0", MARKER))[1:] == [None, None]
     file.write_text(good)
     assert "Imported 1000 rows" in tidecast(*command).stdout
+
+
+def test_an_import_is_remembered_through_one_by_the_release_before(lab, tmp_path):
+    write_book(first := tmp_path / "first.csv", 300)
+    write_book(second := tmp_path / "second.csv", 1)
+    tidecast("import", *whole(first), "--server", lab.address(0))
+    lab.client().call("PUT", "account:2", "traded")
+    tidecast("import", *whole(second), "--server", lab.address(0))
+    marker, listed, _ = value_of(lab, MARKER).partition(b" earlier=")
+    assert listed
+    lab.client().call("PUT", MARKER, marker)  # 0.9.0 leaves no list.
+    tidecast("import", *whole(first), "--server", lab.address(0), check=False)
+    kept = value_of(lab, "account:2")
+    with open_bug("K2421"):
+        assert kept == b"traded"

@@ -34,20 +34,23 @@ def witness_file(lab):
     return Path(f"{lab.node(5)['table']}.cluster.witness")
 
 
-def saved_mark(lab):
+SYNCED_SLOTS, ALL_SLOTS = (0, 4096), (0, 4096, 8192)
+
+
+def saved_mark(lab, places=SYNCED_SLOTS):
     """The epoch and the position in the replica's file."""
     slots = witness_file(lab).read_bytes() if witness_file(lab).exists() else b""
-    return max((struct.unpack_from("<Q16xQ", slots, at + 24) for at in range(0, len(slots), 4096)),
+    return max((struct.unpack_from("<Q16xQ", slots, at + 24) for at in places if len(slots) > at),
                default=(0, 0))
 
 
-def put_witnessed(lab, amount):
+def put_witnessed(lab, amount, places=SYNCED_SLOTS):
     """Returns once the replica's file has a mark from after an earlier write of that amount."""
     for _ in range(2):
         time.sleep(0.1)
-        before = saved_mark(lab)
+        before = saved_mark(lab, places)
         lab.last = eventually(lambda: lab.client().call("PUT", "balance", amount))
-        eventually(lambda: saved_mark(lab) > before)
+        eventually(lambda: saved_mark(lab, places) > before)
     lab.converge(lab.last)
 
 
@@ -226,9 +229,9 @@ def test_a_witness_whose_disk_is_slow_forgets_nothing_in_a_crash(start_lab):
     put_witnessed(lab, 1)
     lab.run("disk", 5, "--sync-delay", "600s")
     for amount in range(2, 5):  # By the second, a sync is under way.
-        before = saved_mark(lab)
-        put_witnessed(lab, amount)
-        assert saved_mark(lab) > before
+        before = saved_mark(lab, ALL_SLOTS)
+        put_witnessed(lab, amount, ALL_SLOTS)
+        assert saved_mark(lab, ALL_SLOTS) > before
     lab.run("kill", 5)
 
 
