@@ -123,7 +123,9 @@ class WitnessTest : public testing::Test {
  protected:
   WitnessTest() {
     standby.override_with([this](const Reply&) -> std::optional<std::string> {
-      const std::string info = fmt::format("cluster_id:one\r\nprimary:127.0.0.1:2\r\nepoch:{}", epoch.load());
+      const std::string info =
+          fmt::format("{}cluster_id:one\r\nprimary:127.0.0.1:2\r\nepoch:{}",
+                      serves_for_long ? "serving:1\r\nstaleness_us:600000000\r\n" : "", epoch.load());
       return fmt::format("${}\r\n{}", info.size(), info);
     });
     witness.watch(Address::parse("127.0.0.1:1"), 1, "one");
@@ -140,6 +142,7 @@ class WitnessTest : public testing::Test {
   }
 
   std::atomic<int> epoch = 1;
+  std::atomic<bool> serves_for_long = false;
   int connections = 0;
   ScriptedNode standby{{}};
   const std::vector<std::string> servers{standby.server()};
@@ -163,6 +166,18 @@ TEST_F(WitnessTest, OneLongSilenceCostsFewConnectionsAndDoesNotDelayTheNextQuest
   EXPECT_LE(connections, 6);
   ASSERT_FALSE(finds_successor_in({}));
   EXPECT_EQ(witness.pause({}), Witness::kLeastSilence);
+}
+
+// K2410
+TEST_F(WitnessTest, AStandbyThatMayOnlyBeServingOutItsBoundIsNotKept) {
+  serves_for_long = true;
+  const Instant began = Clock::now();
+  while (connections < 2 && Clock::now() - began < 10s) {
+    const Duration silence = Clock::now() - began;
+    ASSERT_FALSE(witness.successor(silence, servers));
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(connections, 2);
 }
 
 TEST(Client, PollingLeavesASilentPrimary) {

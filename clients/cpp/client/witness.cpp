@@ -69,7 +69,10 @@ std::optional<std::string> Witness::ask() {
       on_info_(info);
       if (info.number("epoch") > epoch_ && !info.text("primary").empty())
         return std::string(info.text("primary"));
-      if (info.number("serving") != 0) trusted_ = Clock::now();  // One that is cut off soon stops serving.
+      // One that is cut off goes on serving for its bound.
+      if (info.number("serving") != 0)
+        trusted_ =
+            std::max(trusted_, Clock::now() - static_cast<std::int64_t>(info.number("staleness_us")) * 1us);
     }
   }
   connection_->queue({"INFO"});

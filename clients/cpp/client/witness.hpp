@@ -54,7 +54,8 @@ class Witness {
   std::size_t servers_tried_ = 0, voters_tried_ = 0;
   std::size_t unanswered_ = 0;  // Tries since the last answer.
   bool is_asking_ = false;
-  Instant trusted_{}, next_try_{};  // The first is when it connected, or last found that node serving.
+  Instant trusted_{},
+      next_try_{};  // The first is when it connected, or that node was last sure to be current.
   // The present silence, the one before, and the shorter of the two that ended last.
   Duration present_{}, previous_{}, usual_{};
 };
