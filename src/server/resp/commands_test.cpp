@@ -230,6 +230,13 @@ TEST_F(Commands, ReadsEndWithTheirAgeAndKeepToTheConnectionsLimit) {
   EXPECT_THAT(client.ask("MAXAGE -1\n"), StartsWith("-ERR"));
 }
 
+// K2412
+TEST_F(Commands, OnlyAWholeFlagInANameCounts) {
+  const TestClient client = connect();
+  client.expect("CLIENT SETNAME app+agestore+explainer+maxagent\nREAD k\n", "+OK\r\n*2\r\n:0\r\n$-1\r\n");
+  EXPECT_EQ(client.ask("WRITE ABSENT k\n"), "-GUARD 0 exists");
+}
+
 // K2103, K2105
 TEST_F(Commands, WhatAPoolWouldLoseInSilenceIsRefused) {
   const TestClient client = connect();
