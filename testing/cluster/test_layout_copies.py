@@ -10,7 +10,7 @@ from test_clients_sites import ADD, connect, sites  # noqa: F401
 from test_commands import refusal
 from test_layouts import layouts, words
 from test_sites import PROMOTE, site, start_sites  # noqa: F401
-from tidecast import Client, Discarded, Error, Fenced, Unavailable
+from tidecast import Client, Discarded, Error, Fenced, Unavailable, Write
 
 FIRST, NEXT = "limit:? gross INT", "limit:? net INT gross INT"
 
@@ -87,6 +87,9 @@ def test_a_drop_that_was_given_up_is_not_made_after_later_calls(relayed):
         relay.count = 0
         eventually(lambda: answer_to(client.declare, *FIRST.split(" ", 1)))
         relay.deliver()
+        client.submit(Write().put("other", "1"))
+        eventually(lambda: answer_to(client.next))
+        assert client.last_request() == 1
     assert declared(lab) == [FIRST]
 
 

@@ -51,6 +51,18 @@ TEST_F(Sums, EachReplyHasItsRequestsTag) {
           reply(9, "+OK\r\n"));
 }
 
+TEST_F(Sums, AMaxAgeOfZeroLiftsTheLimit) {
+  const TestClient client = connect();
+  node->change([](table::Table& table) { table.serve_until(Clock::now() + 1h, Clock::now() - 20ms); });
+  client.expect(summed(1, {"MAXAGE", "19000"}), reply(1, "+OK\r\n"));
+  client.send(summed(2, {"READ", "k"}));
+  const std::string refusal = client.line();
+  EXPECT_THAT(refusal, testing::StartsWith("-STALE max_age "));
+  client.expect("", reply(2, refusal + "\r\n").substr(refusal.size() + 2));
+  client.expect(summed(3, {"MAXAGE", "0"}) + summed(4, {"READ", "k"}),
+                reply(3, "+OK\r\n") + reply(4, "*2\r\n:0\r\n$-1\r\n"));
+}
+
 TEST_F(Sums, ALargeReadHasOneSum) {
   const TestClient client = connect();
   const std::string value(kMaxValueBytes, 'v'), bulk = fmt::format("${}\r\n{}\r\n", value.size(), value);

@@ -60,7 +60,11 @@ await assert.rejects(read(written, "a", "blob"), /\+bytes/);
 await assert.rejects(replica.multi([["READ", "a"], ["READRANGE", "n", "0", "8"]]), /\+bytes/);
 const [, , [[, , changes]]] = await primary.call(["CHANGES", cursor, "PREFIX", "blob", "WAIT", "30000"]);
 assert.deepEqual(changes, [["put", "blob", [250]]]);
-await assert.rejects(primary.call(["CHANGES", "NEXT"]));
+await assert.rejects(primary.call(["CHANGES", "NEXT"]), /NEXT could skip writes/);
+await primary.call(["CLIENT", "RAW"]);
+await assert.rejects(primary.call(["CHANGES", "NEXT"]), /NEXT must follow/); // A refusal leaves no place to go on from.
+await primary.call(["CHANGES", "NOW"]);
+await primary.call(["CHANGES", "NEXT"]);
 assert.deepEqual(await replica.call(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
 
 await Promise.all([primary.close(), replica.close()]);
