@@ -26,7 +26,7 @@ The manual changed with the code, because a node that is not the primary cannot 
 
 ## Cost
 
-A copy waits for a round among the voters. At a node that is not the primary, its connection then takes no more writes, as after `NOTPRIMARY`.
+A copy waits for a round among the voters, which those of one pipeline share since [K2411](K2411-each-resent-ticket-takes-a-round.md). At a node that is not the primary, its connection then takes no more writes, as after `NOTPRIMARY`.
 
 ## What was not chosen
 

@@ -122,7 +122,7 @@ Wait Connection::receive() {
   }
   const std::span<char> room = input_.room_up_to(limit);
   input_.commit(room.data() + socket_.receive(room));
-  session_.renew_patience();
+  session_.on_input();
   context_.layouts.doubt();
   awaited_since_ = context_.now;
   return Wait::nothing;

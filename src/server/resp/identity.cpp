@@ -41,16 +41,33 @@ void Session::spend_ticket(std::string_view ticket) {
   const TicketRoll::Use use = number ? stubs_.spend(*number) : TicketRoll::Use::copy;
   if (use == TicketRoll::Use::too_early) throw TooEarly();
   if (use == TicketRoll::Use::copy) {
-    // Only the primary of an open epoch knows that no other node can take a copy, or has one in its log.
-    if (!replies_.has_probe() && obstacle_to_writing() != Wait::nothing) throw TooEarly();
-    const std::optional<bool> is_primary = prove_primacy(context_, writer_, replies_);
-    if (!is_primary) throw TooEarly();
-    const std::string_view error = *is_primary ? kSpent : kUnsettled;
+    const std::string_view error = settles_copy() ? kSpent : kUnsettled;
     if (transaction_) transaction_->doubt = error;
     fail("{}", error);
   }
   has_spent_ticket_ = true;
   if (transaction_) transaction_->has_ticket = true;
+}
+
+// Only the primary of an open epoch knows that no other node can take a copy, or has one in its log. One
+// proof serves all the copies that had come when it was asked for, unless a ticket has since landed in doubt.
+bool Session::settles_copy() {
+  if (!replies_.has_probe()) {
+    const std::uint64_t doubts = context_.services.backend.ticket_roll.doubts();
+    if (proof_ == doubts) return true;
+    if (obstacle_to_writing() != Wait::nothing) throw TooEarly();
+    proof_ = doubts;
+  }
+  const std::optional<bool> is_primary = prove_primacy(context_, writer_, replies_);
+  if (!is_primary) throw TooEarly();
+  if (!*is_primary) proof_.reset();
+  return *is_primary;
+}
+
+void Session::land_tickets(const WriteBatch& batch) {
+  stubs_.on_answers(replies_.answered(), std::ranges::all_of(batch.outcomes, [](const writes::Outcome& each) {
+                      return each.status == writes::Status::done || each.status == writes::Status::guard;
+                    }));
 }
 
 void Session::launch_tickets() {

@@ -37,10 +37,14 @@ class Session {
   void deliver(const WriteBatch& batch) {
     context_.failed_guards += replies_.deliver(batch, context_.table);
     context_.services.on_answer(replies_.last_decided());
-    if (stubs_.has_flights()) stubs_.on_answers(replies_.answered());
+    if (stubs_.has_flights()) land_tickets(batch);
   }
   // Answers a request with an error.
   void reject(std::string_view error);
+  void on_input() {
+    proof_.reset();
+    renew_patience();
+  }
   // Reads that arrive from now on get a fresh allowance of patience.
   void renew_patience() {
     patience_.renew();
@@ -165,6 +169,8 @@ class Session {
   // the first two TooEarly.
   Words spend_ticket(Words clauses);
   void spend_ticket(std::string_view ticket);
+  bool settles_copy();
+  void land_tickets(const WriteBatch& batch);
   // Just before the request goes to the node.
   void launch_tickets();
   [[noreturn]] static void refuse_copy();
@@ -232,6 +238,8 @@ class Session {
   Instant received_at_ = Instant::min();  // Its last requests, if the node confirms reads.
   Grant grant_;
   Stubs stubs_{context_.services.backend.ticket_roll};
+  // The roll's doubts when it last asked for a proof of primacy, unless that failed or more input has come.
+  std::optional<std::uint64_t> proof_;
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
   bool is_logged_ = false;                     // The request that is to be offered again.
   bool has_spent_ticket_ = false;              // Likewise.

@@ -101,12 +101,14 @@ void Stubs::end_request(std::uint64_t asked, std::uint64_t answered) {
   present_.resize(std::exchange(launched_, 0));
   for (const std::uint64_t number : present_) flights_.push_back({number, asked});
   present_.clear();
-  on_answers(answered);
+  on_answers(answered, false);
 }
 
-void Stubs::on_answers(std::uint64_t answered) {
-  for (; !flights_.empty() && flights_.front().asked <= answered; flights_.pop_front())
+void Stubs::on_answers(std::uint64_t answered, bool are_final) {
+  for (; !flights_.empty() && flights_.front().asked <= answered; flights_.pop_front()) {
+    if (!are_final) roll_.count_doubt();
     roll_.land(flights_.front().number);
+  }
 }
 
 }  // namespace tidecast::resp

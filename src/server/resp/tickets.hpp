@@ -43,6 +43,9 @@ class TicketRoll {
   bool launch(std::uint64_t number);
   // Once the node has answered it.
   void land(std::uint64_t number);
+  // Before a ticket lands whose request may yet be applied, as by a later primary.
+  void count_doubt() { ++doubts_; }
+  std::uint64_t doubts() const { return doubts_; }
 
   // Ends all tickets so far, and returns the number of the next.
   std::uint64_t begin_reign() { return reign_began_ = issued_.load(); }
@@ -59,6 +62,7 @@ class TicketRoll {
   State change(std::uint64_t number, auto next);
 
   std::atomic<std::uint64_t> issued_{0}, reign_began_{0};
+  std::atomic<std::uint64_t> doubts_{0};
   // Each has the states of 16 numbers in its low half, and in its high half their lap of the ring.
   std::vector<std::atomic<std::uint64_t>> slots_ = decltype(slots_)(kSlots);
 };
@@ -99,7 +103,7 @@ class Stubs {
   // The present request will do no more. Both count all that the connection has sent to the node.
   void end_request(std::uint64_t asked, std::uint64_t answered);
   bool has_flights() const { return !flights_.empty(); }
-  void on_answers(std::uint64_t answered);
+  void on_answers(std::uint64_t answered, bool are_final);
 
  private:
   struct Flight {

@@ -181,6 +181,28 @@ TEST_F(Ticketed, OnlyAPrimarySaysThatACopysTicketIsSpent) {
     EXPECT_THAT(other.ask(sent), StartsWith("-UNKNOWN this ticket"));
 }
 
+// K2411. The node is deposed after one proof, so a second would fail.
+TEST_F(Ticketed, OneProofServesTheCopiesThatHadComeUnlessATicketLandsInDoubt) {
+  const std::string foreign = "WRITE TICKET 8123456789abcdef-0 EXISTS k\n";
+  for (const std::uint64_t turn : {1, 2}) {
+    const bool is_in_doubt = turn == 2;
+    const std::string own = write() + " PUT k v\n";
+    const TestClient client = bare();
+    node->deposed = false;
+    client.expect("PATIENCE 10000000\n", "+OK\r\n");
+    client.send(fmt::format("{}READAFTER {} k\n{}", foreign, turn, is_in_doubt ? own : foreign));
+    EXPECT_THAT(client.line(), StartsWith(kUnknown));
+    node->deposed = true;
+    if (is_in_doubt) {
+      EXPECT_THAT(bare().ask(own), StartsWith("-NOTPRIMARY"));
+    }
+    node->change([&](table::Table& table) { table.publish(Sequence{turn}); });
+    client.expect("", fmt::format("*2\r\n:{}\r\n$-1\r\n", turn));
+    EXPECT_THAT(client.line(), StartsWith(is_in_doubt ? "-UNKNOWN this ticket" : kUnknown));
+    EXPECT_THAT(client.ask(foreign), StartsWith("-UNKNOWN this ticket"));
+  }
+}
+
 TEST_F(Ticketed, NothingChangesWithoutAnIdentity) {
   node->declare({"n INT"});
   const TestClient client = bare();
