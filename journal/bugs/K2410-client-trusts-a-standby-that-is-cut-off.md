@@ -1,6 +1,8 @@
 # K2410: A library client trusted a standby that was cut off
 
-Status: fixed. It came with the fix of K2152, and was in no release.
+Status: fixed.
+
+It came with the fix of K2152, and was in no release.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # K2411: Each resent ticket waited for its own round
 
-Status: fixed. It came with the fix of [K2390](K2390-copy-at-another-node-revokes-nothing.md), and was in no release.
+Status: fixed.
+
+It came with the fix of [K2390](K2390-copy-at-another-node-revokes-nothing.md), and was in no release.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # K2412: Flags in a connection's name matched by prefix
 
-Status: fixed. It was in no release.
+Status: fixed.
+
+It was in no release.
 
 ## Found by
 
