@@ -8,6 +8,8 @@ class ReadOnPrimary : public ServerTest {
  protected:
   ReadOnPrimary() {
     config.clients.threads = 1;
+    // A plain read also looks up the layouts. If missing, they wait for any new key in their random stripe.
+    node->declare({"unused INT"});
     node->change([](table::Table& table) {
       EXPECT_TRUE(table.put(table::user("cold"), to_bytes("c"), {}));
       table.run_ahead();
