@@ -24,4 +24,4 @@ Repairs may bring a voter 2 MiB in 100 ms, and twice that at once. Beyond that, 
 
 ## Cost
 
-With `bench --event crash` in a flood on `xdp`, the voter served again after 1.3 to 2.3 s, against 1.4 to 2.1 s. The builds ran in turn, three times each, on a virtual EPYC. Those runs did not count the resent frames.
+With `bench --event crash` in a flood on `xdp`, the voter served again after 1.3 to 2.3 s, against 1.4 to 2.1 s. The builds ran in turn, three times each, on a virtual EPYC. The storm itself did not show on real nodes here: in three more runs each, 0.9.0 resent 21 to 615 frames and the new code 22 to 31. So the cause is shown only in the simulator.
