@@ -22,8 +22,8 @@ def spawn():
     """Starts `tidecast` in the background, and ends it with the test."""
     processes = []
 
-    def start(*arguments, stdout=subprocess.PIPE):
-        processes.append(subprocess.Popen([TIDECAST, *map(str, arguments)], stdout=stdout,
+    def start(*arguments, stdout=subprocess.PIPE, stdin=None):
+        processes.append(subprocess.Popen([TIDECAST, *map(str, arguments)], stdin=stdin, stdout=stdout,
                                           stderr=subprocess.PIPE, text=True))
         return processes[-1]
 

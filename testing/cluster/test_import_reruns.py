@@ -198,6 +198,31 @@ def test_a_stopped_file_is_not_put_again_once_another_has_taken_its_place(lab, t
     assert "Imported 300 rows" in on(lab, "import", *whole(file), "--restart").stdout
 
 
+@pytest.mark.parametrize("is_piped", [False, True], ids=["file", "pipe"])
+def test_an_input_that_resumed_another_and_stopped_is_remembered_too(lab, tmp_path, spawn,  # noqa: F811
+                                                                     is_piped):
+    def start_corrected(*flags):
+        with corrected.open() as rows:
+            return spawn("import", "-" if is_piped else corrected, "--rows", 300, *flags,
+                         "--server", lab.address(5), stdin=rows)
+
+    write_book(file := tmp_path / "book.csv", 300)
+    (corrected := tmp_path / "corrected.csv").write_text(file.read_text().replace("v299", "w299"))
+    (other := tmp_path / "other.csv").write_text("key,value\nother,1\n")
+    stop_part_way(lab, spawn, file)
+    stopped = value_of(lab, MARKER).split()[1]
+    resumed = start_corrected("--rate", 1)
+    eventually(lambda: value_of(lab, MARKER).split()[1] != stopped)
+    resumed.kill()
+    resumed.wait()
+    lab.converge(lab.client().call("PUT", "after", "its last write"))
+    on(lab, "import", *whole(other), "--restart")
+    lab.converge(lab.client().call("PUT", "account:0", "traded"))
+    assert start_corrected().stderr.read().endswith("give --restart\n")
+    assert refusal(lab, "import", *whole(file)).endswith("give --restart\n")
+    assert value_of(lab, "account:0") == b"traded"
+
+
 def test_a_stopped_pipe_is_not_put_again_once_another_has_taken_its_place(lab, tmp_path):
     (file := tmp_path / "rows.csv").write_text("".join(ROWS))
     refusal(lab, *PIPED, input="".join(ROWS[:3]))

@@ -183,7 +183,9 @@ def test_only_a_drop_changes_its_mark(start_lab, tmp_path):
         assert "only LAYOUT changes" in refusal(client, "WRITE", *words(write.format(mark)))
     assert "keeps for itself" in refusal(client, "LAYOUT", mark.replace("tidecast", "?"), "INT")
     rows = tmp_path / "rows.csv"
-    rows.write_text(f"key,value\n{mark},x\n")
-    assert "is kept for" in on(lab, "import", rows, check=False).stderr
+    rows.write_text(f"key,value\n{mark},x\nother,y\n")  # As in an export of 0.9.0.
+    before = client.call("READ", mark)[1]
+    on(lab, "import", rows, "--rows", 2)
+    assert client.call("READ", mark, "other")[1:] == [before, b"y"]
     assert "has been dropped" in refusal(client, *drop)
     assert declared(lab) == [NEXT]

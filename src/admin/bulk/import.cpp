@@ -12,6 +12,7 @@
 #include "bulk/progress.hpp"
 #include "bulk/row_source.hpp"
 #include "bulk/text.hpp"
+#include "layouts/declaring.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::bulk {
@@ -72,6 +73,10 @@ class Importer {
         std::erase(marker_.earlier, same);  // It is the latest from now on.
       }
     }
+    const bool continues_input = resumes && !displaces_input(*earlier, rows);
+    if (resumes && !continues_input)
+      marker_.earlier.insert(marker_.earlier.begin(), earlier->inputs().front());
+    marker_.input = continues_input ? earlier->input : rows.whole().value_or(Tally{});
     if (resumes) {
       require_same_prefix(*earlier);
       require_no_hole(*earlier);
@@ -79,7 +84,6 @@ class Importer {
     }
     const std::uint64_t resumed_after = marker_.loaded.rows;
     marker_.earlier.resize(std::min(marker_.earlier.size(), Marker::kMostEarlier));
-    marker_.input = resumes ? earlier->input : rows.whole().value_or(Tally{});
     marker_.begun = resumes ? earlier->begun : options_.restart ? Begun::with_restart : Begun::plainly;
     marker_.run = unpredictable<std::uint32_t>();
     client_ = client_for(nodes_, options_.access, name_of(marker_.run), kTimeout);
@@ -100,6 +104,12 @@ class Importer {
   std::invoke_result_t<Question, client::Connection&> ask(Question question) const {
     client::Cluster cluster(nodes_);
     return ask_primary(cluster, Clock::now() + kTimeout, question);
+  }
+
+  // Whether the stopped import is known to be of another input, as when that has been corrected.
+  static bool displaces_input(const Marker& stopped, RowSource& rows) {
+    return stopped.input.rows > 0 && stopped.loaded.rows > 0 &&
+           rows.among({stopped.inputs().front()}).empty();
   }
 
   // Never if that import may have come from this very command.
@@ -188,8 +198,6 @@ class Importer {
   }
 
   void mark_done() {
-    // Another input has resumed the one that began it.
-    if (marker_.input.rows > 0 && marker_.input != marker_.loaded) marker_.earlier = marker_.inputs();
     marker_.input = {};
     marker_.done = true;
     marker_.expected = 0;
@@ -310,7 +318,7 @@ class Importer {
     batch_.bytes += row.key.size() + row.value.size();
     if (row.layout) {
       batch_.fields += put_fields(row);
-    } else {
+    } else if (!layouts::is_drop_mark(row.key)) {  // An export of 0.9.0 has its cluster's.
       write_.put(row.key, row.value);
     }
     marker_.loaded.count(row);

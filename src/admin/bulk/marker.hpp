@@ -47,7 +47,7 @@ struct Marker {
       0;  // The rows that it needs to be done. Zero from then, and from earlier releases.
   // Kept through every resume. The markers of 0.8.0 and earlier do not say.
   enum class Begun { unknown, plainly, with_restart } begun{};
-  Tally input;                        // All the rows that it was begun with, if known, until it is done.
+  Tally input;                        // All the rows of its input, if known, until it is done.
   std::vector<EarlierInput> earlier;  // The other inputs, newest first.
 
   // Those, after this one's.

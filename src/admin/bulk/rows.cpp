@@ -24,7 +24,8 @@ void check_limits(const Row& row, const ReadOptions& options) {
     fail("the value has {} bytes; the limit is {}", row.value.size(), kMaxValueBytes);
   }
   if (row.key == Marker::kKey) fail("the key {} is kept for the import's own progress", Marker::kKey);
-  if (layouts::is_reserved(row.key)) fail("the key {} is kept for the cluster's layouts", excerpt(row.key));
+  if (layouts::is_reserved(row.key) && !layouts::is_drop_mark(row.key))
+    fail("the key {} is kept for the cluster's layouts", excerpt(row.key));
   if (!row.key.starts_with(options.prefix))
     fail("the key {} does not start with the --prefix {}", excerpt(row.key), excerpt(options.prefix));
   if (!options.grants.empty() && !grants_one(options.grants, row.key))

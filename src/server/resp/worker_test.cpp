@@ -44,8 +44,8 @@ TEST_F(BulkWriters, LeaveNoLongLineOfAnswersBeforeALoneWrite) {
   const Address port = local_address(listener.get());
   const Server bare_server(config, std::move(listener), *bare);
   std::deque<TestClient> clients;
-  std::vector<std::jthread> senders;
   const std::string writes = repeated("WRITE EXISTS k\n", kWrites);
+  std::vector<std::jthread> senders;  // They end before what they use.
   while (clients.size() < kClients)
     senders.emplace_back([&client = clients.emplace_back(port), &writes] { client.send(writes); });
 
