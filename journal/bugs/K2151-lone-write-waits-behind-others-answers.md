@@ -39,3 +39,7 @@ One more look at the sockets for each 64 KiB of bulk writes, which did not show 
 ## What was not chosen
 
 Handing out all answers in each turn, which the tester tried, makes the turns long.
+
+## A second tester's figures
+
+Another model ran it on four crowded cores. Beside 1,000 library clients, a lone write took 17 to 34 ms. Beside 1,000 stock clients that each send 200 writes and then wait, it took 168 ms, against 127 ms on 0.9.0, in one run each. So the fix seems to gain nothing for such clients.
